@@ -37,7 +37,11 @@ class RecordKind(NamedTuple):
     """Whether a value that stays unreadable counts as lost. The archive's mirror has only its key."""
     redundancy: Redundancy = Redundancy.COPY
     is_backed_up: bool = True
+    is_commit_deferrable: bool = False
+    """Whether hundreds of members cause such a write at the same time, and no closed session awaits one."""
 
+
+_SHARING_KIND = RecordKind(LossAction.DELETE, is_replaceable=True, redundancy=Redundancy.PARITY)
 
 RECORD_KINDS = {
     # Every member has these, or derives them.
@@ -48,10 +52,10 @@ RECORD_KINDS = {
     "node/figures/": RecordKind(is_replaceable=True, redundancy=Redundancy.NONE),
     # A lost vote or register makes the member abstain, and a sharing survives only 28 lost shares.
     "scratch/": RecordKind(LossAction.DELEGATE, is_replaceable=True),
+    "register/[^/]*/version/": RecordKind(LossAction.DELEGATE, is_commit_deferrable=True),
     "register/": RecordKind(LossAction.DELEGATE),
-    "entry/(?:shares|offsets|lane-masks|floor)/": RecordKind(
-        LossAction.DELETE, is_replaceable=True, redundancy=Redundancy.PARITY
-    ),
+    "entry/shares/record/": _SHARING_KIND._replace(is_commit_deferrable=True),
+    "entry/(?:shares|offsets|lane-masks|floor)/": _SHARING_KIND,
     "snapshot/list/|repair/": RecordKind(LossAction.DELETE, is_replaceable=True),
     "submission/|lock/|counted-versions/|liars$": RecordKind(LossAction.DELEGATE),
     # No copy of a prekey may outlive its deletion.

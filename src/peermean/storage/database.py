@@ -115,8 +115,8 @@ class Database:
             self._descriptor = os.open(self.path, os.O_RDWR)
             resources.callback(os.close, self._descriptor)
             self._file_status = os.fstat(self._descriptor)
-            self._header, self._index = self._recover_log()
-            self.lost_keys = [key for key in self._index if self._is_value_lost(key)]
+            self._header, self.index = self._recover_log()
+            self.lost_keys = [key for key in self.index if self._is_value_lost(key)]
             """The keys without an intact value at opening. They stay in the index until they are changed."""
             _sync_data(self._descriptor)
             sync_directory(directory)
@@ -124,7 +124,7 @@ class Database:
         self._reset_staging(self._file_status.st_size)
 
     def _reset_staging(self, file_size: int) -> None:
-        extents = [entry.extent for entry in self._index.values() if isinstance(entry, ValueLocation)]
+        extents = [entry.extent for entry in self.index.values() if isinstance(entry, ValueLocation)]
         logs = self._header.log, self._header.spare_log
         self._allocator = PageAllocator([HEADER_EXTENT, *logs, *extents])
         self._used_log_size = self._header.log.size // COPY_COUNT
@@ -151,7 +151,7 @@ class Database:
 
         Raise DamagedValueError if all copies are damaged, and StorageError if an unread one may be intact.
         """
-        entry = self._previous_locations.get(key) or self._index.get(key)
+        entry = self._previous_locations.get(key) or self.index.get(key)
         if not isinstance(entry, ValueLocation):
             return entry
         with translate_os_errors():
@@ -164,13 +164,13 @@ class Database:
         return value
 
     def list_keys(self) -> list[str]:
-        return sorted(self._index)
+        return sorted(self.index)
 
     def stage_transaction(self, values: Mapping[str, Entry | None], is_checkpoint: bool = False) -> None:
         """Prepare a transaction in memory. A value is bytes, LOST_VALUE, or None to delete its key."""
         self._truncated_size, self._previous_locations = None, {}
         changes, writes = self._encode_values(values)
-        index, replaced_locations = self._index, []
+        index, replaced_locations = self.index, []
         for key, entry in changes.items():
             if isinstance(previous_entry := index.pop(key, None), ValueLocation):
                 replaced_locations.append(previous_entry)
@@ -210,14 +210,14 @@ class Database:
         with translate_os_errors():
             state, file_size = self._recover_log(), os.fstat(self._descriptor).st_size
             _sync_data(self._descriptor)
-        self._header, self._index = state
+        self._header, self.index = state
         self._reset_staging(file_size)
         extents = {
             key: entry.extent
             for key, value in values.items()
             if value is None
             and is_dispensable(key)
-            and isinstance(entry := self._index.get(key), ValueLocation)
+            and isinstance(entry := self.index.get(key), ValueLocation)
         }
         required_size = sum(
             _plan_location(key, len(value)).extent.size
@@ -226,7 +226,7 @@ class Database:
         )
         if sum(extent.size for extent in extents.values()) >= required_size:
             for key, extent in extents.items():
-                del self._index[key]
+                del self.index[key]
                 self._allocator.free_extent(extent)
         self.stage_transaction(values, is_checkpoint=True)
 
@@ -334,7 +334,7 @@ class Database:
 
     def _move_last_values(self, max_offset: int) -> list[_Write]:
         """Copy extents as they are, so that damage stays repairable. An unreadable one is not moved."""
-        locations = {key: entry for key, entry in self._index.items() if isinstance(entry, ValueLocation)}
+        locations = {key: entry for key, entry in self.index.items() if isinstance(entry, ValueLocation)}
         writes: list[_Write] = []
         self._previous_locations, moved_size = {}, 0
         for key, location in sorted(locations.items(), key=lambda item: -item[1].offset):
@@ -343,7 +343,7 @@ class Database:
                 with suppress(OSError):
                     if len(data := os.pread(self._descriptor, size, offset)) == size:
                         new_offset = self._allocator.allocate_extent(size).offset
-                        self._index[key] = msgspec.structs.replace(location, offset=new_offset)
+                        self.index[key] = msgspec.structs.replace(location, offset=new_offset)
                         self._previous_locations[key] = location
                         writes.append((new_offset, data))
                         moved_size += size
@@ -351,7 +351,7 @@ class Database:
 
     def _stage_checkpoint(self, writes: list[_Write], needs_new_extent: bool = False) -> None:
         marker = os.urandom(MARKER_SIZE)
-        snapshot = encode_record(marker, self._index)
+        snapshot = encode_record(marker, self.index)
         required_size = len(snapshot) + max(len(snapshot) // 4, MIN_FREE_LOG_BYTES)
         has_size = required_size <= self._header.spare_log.size // COPY_COUNT <= MAX_LOG_SLACK * required_size
         if not has_size or self._unwritten_spare_size:

@@ -4,6 +4,7 @@ Writes collect in a batch, which reads see at once. A batch is committed as one 
 thread, as soon as someone waits for it and the previous commit has ended. Batches are cut only between event
 loop callbacks or in `advance_commits`, so a job's writes are atomic. A checkpoint follows every change within
 CHECKPOINT_DELAY_SECONDS. It commits the writes that nobody waits for, and erases deleted values.
+A wait that directly follows the write of a deferrable kind of record starts commits only at a bounded rate.
 A file that stays mostly unused for COMPACTION_DELAY_SECONDS is compacted, while nobody waits for a commit.
 
 After a failed commit, nothing is acknowledged and `error` is set until a retry of the same writes succeeds.
@@ -21,16 +22,17 @@ import asyncio
 import contextlib
 import errno
 import logging
+import math
 import time
-from bisect import bisect_left
-from collections import deque
+from bisect import bisect_left, insort
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
 from pathlib import Path
 from queue import SimpleQueue
 from threading import Thread
 from typing import TypeVar
+
+import msgspec
 
 from peermean.errors import ConflictError
 from peermean.storage.archive import Archive
@@ -47,12 +49,16 @@ from peermean.storage.store_format import (
     is_replaceable,
 )
 from peermean.storage.work_directories import remove_abandoned_directories
+from peermean.store_keys import get_record_kind
 
 NEW_MEMBER_KEY = "node/new-member"
 """Present from the creation of a member until its first roster. It tells a new disk from a lost one."""
 
 RETRY_DELAY_SECONDS = 1.0
 CHECKPOINT_DELAY_SECONDS = 30.0
+DEFERRABLE_INTERVAL_SECONDS = 0.025
+DEFERRABLE_BURST_COUNT = 8
+"""After this many commits at once, deferrable records share one per interval (journal/speed-hops.md)."""
 COMPACTION_DELAY_SECONDS = 120.0
 """Sessions that follow within this time reuse the pages, which costs less than growing the file again."""
 STALL_TIMEOUT_SECONDS = 20.0
@@ -75,19 +81,17 @@ def initialize_state_directory(directory: Path) -> None:
         database.commit()
 
 
-@dataclass(slots=True)
-class _Batch:
+class _Batch(msgspec.Struct):
     """The net effect of consecutive operations. A value of None is a deletion."""
 
-    values: dict[str, bytes | None] = field(default_factory=dict)
-    callbacks: list[Callable[[], None]] = field(default_factory=list)
+    values: dict[str, bytes | None] = {}
+    callbacks: list[Callable[[], None]] = []
     is_checkpoint: bool = False
     is_compaction: bool = False
+    due_at_seconds: float = math.inf
+    """The monotonic time from which it may commit."""
+    deferral_timer: asyncio.TimerHandle | None = None
     stall_check_count: int = 0
-
-    @property
-    def needs_commit(self) -> bool:
-        return bool(self.values) or self.is_checkpoint or self.is_compaction
 
 
 class Store:
@@ -121,15 +125,20 @@ class Store:
         """Those of `_moving_keys` that have been neither written nor deleted since the worker began."""
         self._queued = _Batch()
         self._committing = _Batch()
+        self._is_committing = False
+        """From the staging of `_committing` until its callbacks run, or until it has failed for good."""
+        self._has_commit_ended = False
+        """The writer thread sets it."""
+        self._is_advance_scheduled = False
         self._idle_event = asyncio.Event()
-        """Clear from a commit request until no write, retry or further request remains."""
-        self._idle_event.set()
+        """Set when a closing store has nothing to commit."""
+        self._last_written_key = ""
+        """Since the last `call_when_durable`."""
+        self._deferrable_refill_time = 0.0
         self._checkpoint_timer: asyncio.TimerHandle | None = None
         self._stall_timer: asyncio.TimerHandle | None = None
         self._compaction_timer: asyncio.TimerHandle | None = None
         self._is_closing = self._is_corrupt = self._is_compacting = False
-        self._due_steps: deque[Callable[[], None]] = deque()
-        """The start or the end of a commit, until the loop or `advance_commits` runs it."""
         self._commit_requests: SimpleQueue[bool] = SimpleQueue()
         """False ends the writer thread."""
         Thread(target=self._run_writer, name="store", daemon=True).start()
@@ -144,11 +153,10 @@ class Store:
         self.write_count += 1
         self._lost_keys.discard(key)
         self._unchanged_keys.discard(key)
-        self._queued.values[key] = value
-        index = bisect_left(self._keys, key)
-        if index == len(self._keys) or self._keys[index] != key:
-            self._keys.insert(index, key)
+        if not self.has_recent_key(key):
+            insort(self._keys, key)
             self._delete_recent_key(_TOMBSTONE_PREFIX + key)
+        self._queued.values[key], self._last_written_key = value, key
         self._start_checkpoint_timer()
 
     def delete_prefix(self, prefix: str) -> None:
@@ -172,10 +180,10 @@ class Store:
                 if (value := batch.values[key]) is not None:
                     return value
                 break
-        if self.has_recent_key(key):
-            with self._report_errors():
-                return self._read_log_value(key)
-        is_archived = self.archive.generation and self._is_archive_visible(key)
+        else:
+            if (entry := self._database.index.get(key)) is not None:
+                return entry if isinstance(entry, bytes) else self._read_large_value(key)
+        is_archived = self.archive.generation and not self.has_recent_key(_TOMBSTONE_PREFIX + key)
         return self.archive.read_value(key) if is_archived else None
 
     def list_keys(self, prefix: str) -> list[str]:
@@ -192,20 +200,34 @@ class Store:
         return [key for key in keys if key not in self._lost_keys] if self._lost_keys else keys
 
     def has_recent_key(self, key: str) -> bool:
-        index = bisect_left(self._keys, key)
-        return index < len(self._keys) and self._keys[index] == key
+        values = self._queued.values if key in self._queued.values else self._committing.values
+        return values[key] is not None if key in values else key in self._database.index
 
     def list_lost_keys(self, prefix: str) -> list[str]:
         return sorted(key for key in self._lost_keys if key.startswith(prefix))
 
     def call_when_durable(self, callback: Callable[[], None]) -> None:
-        self._queued.callbacks.append(callback)
-        self._request_commit()
+        batch, key, self._last_written_key = self._queued, self._last_written_key, ""
+        batch.callbacks.append(callback)
+        if not batch.due_at_seconds:
+            return
+        if not (key and get_record_kind(key).is_commit_deferrable):
+            self._release_batch()
+        elif batch.deferral_timer is None:
+            self._defer_batch()
 
     def advance_commits(self) -> None:
         """Report an ended commit and start the next now, without the loop. Never call it within a job."""
-        self._run_due_step()
-        self._run_due_step()
+        if self._has_commit_ended:
+            self._finish_commit()
+        if self._is_committing:
+            return
+        if not self.is_stopped and self._queued.due_at_seconds <= time.monotonic():
+            self._start_commit(self._take_queued_batch())
+        elif self._is_closing:
+            self._idle_event.set()
+        elif self._is_compacting and not self.is_stopped:
+            self._start_commit(_Batch(is_compaction=True))
 
     async def archive_values(self, values: Mapping[str, ArchivedValue]) -> None:
         """Move `values`, which are the current ones of their keys, and apply the tombstones.
@@ -265,6 +287,7 @@ class Store:
         while not worker_exit.done():
             self.archive.files.interrupt_worker()
             await asyncio.wait([worker_exit], timeout=0.05)
+        self._idle_event.clear()
         self._request_checkpoint()
         await self._idle_event.wait()
         self._cancel_checkpoint_timer()
@@ -281,16 +304,17 @@ class Store:
         with self._report_errors():
             return await self._loop.run_in_executor(self._archive_worker, function)
 
-    def _read_log_value(self, key: str) -> bytes | None:
+    def _read_large_value(self, key: str) -> bytes | None:
         """The next opening decides whether a replaceable value that stays unreadable is lost."""
         try:
             value = self._database.read(key)
         except StorageError as error:
             now_seconds = time.monotonic()
             elapsed_seconds = now_seconds - self._unreadable_since_seconds.setdefault(key, now_seconds)
-            if is_replaceable(key) and elapsed_seconds > UNREADABLE_TIMEOUT_SECONDS:
-                raise DamagedValueError(f"the value of key {key!r} stays unreadable: {error}") from error
-            raise
+            with self._report_errors():
+                if is_replaceable(key) and elapsed_seconds > UNREADABLE_TIMEOUT_SECONDS:
+                    raise DamagedValueError(f"the value of key {key!r} stays unreadable: {error}") from error
+                raise
         self._unreadable_since_seconds.pop(key, None)
         return value
 
@@ -330,7 +354,7 @@ class Store:
         self._cancel_checkpoint_timer()
         self._queued.is_checkpoint = True
         remove_abandoned_directories(self._database.path.parent)  # A killed backup has deleted values too.
-        self._request_commit()
+        self._release_batch()
 
     def _cancel_compaction_timer(self) -> None:
         if self._compaction_timer is not None:
@@ -345,46 +369,61 @@ class Store:
 
     def _request_compaction(self) -> None:
         self._compaction_timer, self._is_compacting = None, self._database.needs_compaction
-        self._request_commit()
+        self._schedule_advance()
 
-    def _request_commit(self) -> None:
-        if self._idle_event.is_set():
-            self._idle_event.clear()
-            self._schedule_commit()
-
-    def _schedule_commit(self) -> None:
-        self._due_steps.append(self._start_commit)
-        self._loop.call_soon(self._run_due_step)
-
-    def _run_due_step(self) -> None:
-        if self._due_steps:
-            self._due_steps.popleft()()
-
-    def _start_commit(self) -> None:
-        """Commit the queued batch if it is awaited. Otherwise continue a compaction, or become idle."""
-        is_awaited = self._queued.callbacks or self._queued.is_checkpoint
-        if self.is_stopped or not (is_awaited or (self._is_compacting and not self._is_closing)):
-            self._idle_event.set()
-            return
-        if is_awaited:
-            self._committing, self._queued = self._queued, _Batch()
+    def _defer_batch(self) -> None:
+        now_seconds = time.monotonic()
+        refill_time = max(self._deferrable_refill_time, now_seconds) + DEFERRABLE_INTERVAL_SECONDS
+        self._deferrable_refill_time = refill_time
+        due_at_seconds = refill_time - DEFERRABLE_BURST_COUNT * DEFERRABLE_INTERVAL_SECONDS
+        if due_at_seconds <= now_seconds:
+            self._release_batch()
         else:
-            self._committing = _Batch(is_compaction=True)
-        if (batch := self._committing).needs_commit:
-            try:
-                if batch.is_compaction:
-                    self._is_compacting = self._database.stage_compaction()
-                else:
-                    self._database.stage_transaction(batch.values, batch.is_checkpoint)
-            except Exception:
-                self.abort()
-                self._idle_event.set()
-                raise
-            self._commit_requests.put(True)
-            if self._stall_timer is None:
-                self._start_stall_timer()
-        else:
+            self._queued.due_at_seconds = due_at_seconds
+            self._queued.deferral_timer = self._loop.call_later(
+                due_at_seconds - now_seconds, self._release_batch
+            )
+
+    def _release_batch(self) -> None:
+        """Commit the queued batch as soon as the previous commit has ended."""
+        self._queued.due_at_seconds = 0.0
+        self._schedule_advance()
+
+    def _schedule_advance(self) -> None:
+        if not (self._is_committing or self._is_advance_scheduled):
+            self._is_advance_scheduled = True
+            self._loop.call_soon(self._run_scheduled_advance)
+
+    def _run_scheduled_advance(self) -> None:
+        self._is_advance_scheduled = False
+        self.advance_commits()
+
+    def _take_queued_batch(self) -> _Batch:
+        batch, self._queued = self._queued, _Batch()
+        if batch.deferral_timer is not None:
+            batch.deferral_timer.cancel()
+        return batch
+
+    def _start_commit(self, batch: _Batch) -> None:
+        self._committing = batch
+        if not (batch.values or batch.is_checkpoint or batch.is_compaction):
             self._finish_commit()
+            if self._is_closing or self._is_compacting:
+                self._schedule_advance()
+            return
+        try:
+            if batch.is_compaction:
+                self._is_compacting = self._database.stage_compaction()
+            else:
+                self._database.stage_transaction(batch.values, batch.is_checkpoint)
+        except Exception:
+            self.abort()
+            self._idle_event.set()
+            raise
+        self._is_committing = True
+        self._commit_requests.put(True)
+        if self._stall_timer is None:
+            self._start_stall_timer()
 
     def _start_stall_timer(self) -> None:
         self._stall_timer = self._loop.call_later(
@@ -393,7 +432,7 @@ class Store:
 
     def _check_stall(self) -> None:
         self._stall_timer = None
-        if self._committing.needs_commit and self.error is None:
+        if self._is_committing and self.error is None:
             self._committing.stall_check_count += 1
             if self._committing.stall_check_count <= STALL_CHECK_COUNT:
                 self._start_stall_timer()
@@ -416,19 +455,19 @@ class Store:
                 failure = StorageError(f"a commit has raised {type(error).__name__}")
                 self._loop.call_soon_threadsafe(self._handle_write_failure, failure)
             else:
-                self._due_steps.append(self._finish_commit)
-                self._loop.call_soon_threadsafe(self._run_due_step)
+                self._has_commit_ended = True
+                self._loop.call_soon_threadsafe(self.advance_commits)
 
     def _finish_commit(self) -> None:
         batch, self._committing = self._committing, _Batch()
-        self.commit_count += batch.needs_commit
+        self.commit_count += self._is_committing
+        self._is_committing = self._has_commit_ended = False
         self.bytes_written += sum(map(len, filter(None, batch.values.values())))
         if self.error is not None and not self.is_stopped:
             logger.info("store writes again")
             self.error = None
         if batch.is_checkpoint:
             self._update_compaction_timer()
-        self._schedule_commit()
         for callback in batch.callbacks:
             if self.is_stopped:
                 return  # The store has stopped, so the node restarts as after a crash.
@@ -444,6 +483,7 @@ class Store:
             self._set_write_error(str(error))
         if self._is_closing or self.is_stopped:
             self._stop()
+            self._is_committing = False
             self._idle_event.set()
         else:
             is_disk_full = getattr(error.__cause__, "errno", None) in _FULL_DISK_ERROR_CODES
@@ -456,7 +496,8 @@ class Store:
             batch = _Batch(failed.values | queued.values, failed.callbacks + queued.callbacks, True)
             with contextlib.suppress(StorageError):
                 self._database.restage_transaction(batch.values)
-                self._committing, self._queued = batch, _Batch()
+                self._take_queued_batch()
+                self._committing = batch
         self._commit_requests.put(True)
 
     def _report_corruption(self, error: CorruptionError) -> None:
