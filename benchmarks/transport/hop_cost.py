@@ -52,7 +52,7 @@ class TokenRelay(Component):
     def _handle_token(self, peer: int, token: Token) -> None:
         self.services.counters["hops"] += 1
         if token.is_stored:
-            self.services.host.write(f"entry/shares/record/{peer}", token.data)
+            self.services.host.write(f"entry/offsets/record/{peer}", token.data)
             self.services.host.call_when_durable(partial(self._send_token, token))
         else:
             self._send_token(token)

@@ -28,7 +28,9 @@ ANSWER_FRAME = 8
 INCARNATION_SIZE = 8
 
 HEADER = struct.Struct(">I")
+_HEADER_SIZE = HEADER.size
 _LENGTH_BITS = 28
+_LENGTH_MASK = 2**_LENGTH_BITS - 1
 _MAX_PAYLOAD_SIZES = {
     DATA_FRAME: MAX_FRAME_SIZE,
     ANSWER_FRAME: MAX_FRAME_SIZE,
@@ -52,7 +54,7 @@ def encode_header(frame_type: int, payload_size: int) -> bytes:
 
 
 def encode_frame(frame_type: int, payload: bytes = b"") -> bytes:
-    return encode_header(frame_type, len(payload)) + payload
+    return HEADER.pack(frame_type << _LENGTH_BITS | len(payload)) + payload
 
 
 def get_payload_size(payload: Payload) -> int:
@@ -78,32 +80,30 @@ class FrameDecoder:
     def decode_frames(self, *chunks: bytes) -> list[tuple[int, bytes]]:
         """Return the type and payload of each frame that `chunks` complete."""
         frames: list[tuple[int, bytes]] = []
-        for chunk in chunks:
-            if len(chunk) < self._missing_size:
+        for received_chunk in chunks:
+            chunk = self._partial_header + received_chunk
+            offset, size = self._missing_size, len(chunk)
+            if offset > size:
                 self._buffer_chunk(chunk)
                 continue
-            offset = self._missing_size
             if offset:
                 frames.append((self._frame_type, b"".join((*self._chunks, chunk[:offset]))))
                 self._chunks.clear()
-            self._split_chunk(self._partial_header + chunk, offset, frames)
+            while size - offset >= _HEADER_SIZE:
+                header, start = HEADER.unpack_from(chunk, offset)[0], offset + _HEADER_SIZE
+                frame_type, length = header >> _LENGTH_BITS, header & _LENGTH_MASK
+                if length > _MAX_PAYLOAD_SIZES.get(frame_type, -1):
+                    raise FramingError(f"invalid frame with type {frame_type} and length {length}")
+                if (offset := start + length) > size:
+                    self._frame_type, self._missing_size = frame_type, length
+                    self._partial_header, self.buffered_size = b"", _HEADER_SIZE
+                    self._buffer_chunk(chunk[start:])
+                    break
+                frames.append((frame_type, chunk[start:offset]))
+            else:
+                self._partial_header, self._missing_size = chunk[offset:], 0
+                self.buffered_size = size - offset
         return frames
-
-    def _split_chunk(self, chunk: bytes, offset: int, frames: list[tuple[int, bytes]]) -> None:
-        """Append to `frames` those of `chunk`, which has a header at `offset`, and buffer the remainder."""
-        while len(chunk) - offset >= HEADER.size:
-            frame_type, length = divmod(HEADER.unpack_from(chunk, offset)[0], 1 << _LENGTH_BITS)
-            if length > _MAX_PAYLOAD_SIZES.get(frame_type, -1):
-                raise FramingError(f"invalid frame with type {frame_type} and length {length}")
-            start, offset = offset + HEADER.size, offset + HEADER.size + length
-            if offset > len(chunk):
-                self._frame_type, self._missing_size = frame_type, length
-                self._partial_header, self.buffered_size = b"", HEADER.size
-                self._buffer_chunk(chunk[start:])
-                return
-            frames.append((frame_type, chunk[start:offset]))
-        self._partial_header = chunk[offset:]
-        self._missing_size, self.buffered_size = 0, len(self._partial_header)
 
     def _buffer_chunk(self, chunk: bytes) -> None:
         self._missing_size -= len(chunk)

@@ -46,6 +46,7 @@ WRITE_SIZE = 2**17
 BULK_SIZE = 2 * MAX_RECORD_SIZE
 BULK_PONG_INTERVAL_SECONDS = 0.05
 """A link sends a pong if it has received BULK_SIZE bytes since its last write, over this long."""
+_DATA_FRAME_TYPES = DATA_FRAME, ANSWER_FRAME
 
 
 @dataclass
@@ -93,6 +94,8 @@ class Link(asyncio.Protocol):
     ) -> None:
         self.owner = owner
         self.is_established = False
+        self.is_writable = False
+        """Whether the link is established, and neither closing nor full."""
         self.peer_incarnation: bytes | None = None
         """From the peer's hello. A TLS 1.3 dialer cannot know earlier that it was admitted."""
         self.silent_seconds = 0.0
@@ -119,10 +122,6 @@ class Link(asyncio.Protocol):
         self._sent_count = 0
         self._received_count = 0
         self._acknowledged_count: int | None = None
-
-    @property
-    def is_writable(self) -> bool:
-        return self.is_established and not (self.is_closing or self._is_socket_full)
 
     @property
     def has_socket(self) -> bool:
@@ -166,15 +165,15 @@ class Link(asyncio.Protocol):
             self._write_plaintext(b"")
 
     def pause_writing(self) -> None:
-        self._is_socket_full = True
+        self._is_socket_full, self.is_writable = True, False
 
     def resume_writing(self) -> None:
-        self._is_socket_full = False
+        self._is_socket_full, self.is_writable = False, self.is_established and not self.is_closing
         self._write_unsent_parts()
         self.owner.handle_writable()
 
     def connection_lost(self, error: Exception | None) -> None:
-        self.is_closing = True
+        self.is_closing, self.is_writable = True, False
         self._unsent_parts.clear()
         self.error = self.error or str(error or "connection closed")
         self.owner.handle_close(self)
@@ -226,13 +225,13 @@ class Link(asyncio.Protocol):
     def start_close(self) -> None:
         """Stop sending, and keep receiving until the peer's close frame."""
         if not self.is_closing:
-            self.is_closing = True
+            self.is_closing, self.is_writable = True, False
             self.last_activity_seconds = time.monotonic()
             self._unsent_parts.append(encode_frame(CLOSE_FRAME, self._received_count.to_bytes(8)))
             self._write_unsent_parts()
 
     def abort(self, reason: str) -> None:
-        self.is_closing = self._is_aborted = True
+        self.is_closing, self._is_aborted, self.is_writable = True, True, False
         self._unsent_parts.clear()
         self.error = self.error or reason
         if self._socket is not None:
@@ -242,7 +241,7 @@ class Link(asyncio.Protocol):
         """Return the part of `data` that follows the handshake."""
         remainder = self._session.continue_handshake(data)
         if remainder is not None and not self._is_aborted:
-            self.is_established = True
+            self.is_established, self.is_writable = True, not (self.is_closing or self._is_socket_full)
             self.owner.handle_handshake(self)
         return remainder or b""
 
@@ -255,7 +254,7 @@ class Link(asyncio.Protocol):
                 return
             if self.peer_incarnation is None:
                 self._handle_first_frame(frame_type, payload)
-            elif frame_type in (DATA_FRAME, ANSWER_FRAME):
+            elif frame_type in _DATA_FRAME_TYPES:
                 self._is_answer_owed |= frame_type == DATA_FRAME
                 self._received_count += 1
                 self._counters.frames_received += 1
@@ -275,7 +274,8 @@ class Link(asyncio.Protocol):
                 self.owner.handle_control_frame(self, frame_type)
         has_progress = bool(records) and not self.is_closing and (was_confirmed or not frames)
         is_progress_only = has_progress and self._received_count == previous_count
-        self.owner.handle_read(max(len(frames), len(records), 1), byte_count, is_progress_only)
+        work_count = len(frames) if len(frames) > len(records) else len(records) or 1
+        self.owner.handle_read(work_count, byte_count, is_progress_only)
         if not self._unanswered_size:
             self._unanswered_since_seconds = now_seconds
         self._unanswered_size += byte_count
@@ -309,11 +309,10 @@ class Link(asyncio.Protocol):
     def _write_plaintext(self, plaintext: bytes | memoryview) -> None:
         self._unanswered_size, self._is_answer_owed = 0, False
         try:
-            self._write_ciphertext(self._session.encrypt_data(plaintext))
+            ciphertext = self._session.encrypt_data(plaintext)
         except ssl.SSLError as error:
             self.abort(str(error))
-
-    def _write_ciphertext(self, ciphertext: bytes) -> None:
+            return
         if ciphertext and self._socket is not None and not self._socket.is_closing():
             self._counters.bytes_sent += len(ciphertext)
             self._socket.write(ciphertext)

@@ -50,6 +50,11 @@ MAX_SILENT_REDIAL_SECONDS = 60.0
 UNDIALABLE_SILENCE_FACTOR = 2
 """A silent link to a peer without an address is closed after this many timeouts, so that the peer dials."""
 
+_MAX_SMALL_FRAME_SIZE = MAX_RECORD_SIZE - HEADER.size
+
+FrameCallback = Callable[[str, bytes], int | None]
+"""Gets the sender's name and the frame. It may return a number of further frames to charge the sender for."""
+
 logger = logging.getLogger(__name__)
 _jitter_source = random.SystemRandom()
 
@@ -63,7 +68,7 @@ class PeerEnvironment:
     subject_name: str
     incarnation: bytes
     key_conflicts: KeyConflicts
-    on_frame: Callable[[str, bytes], None]
+    on_frame: FrameCallback
     on_link_loss: Callable[[str], None]
     on_progress: Callable[[str], None]
     dial_slots: asyncio.Semaphore
@@ -97,7 +102,7 @@ class Peer:
         self.links: list[Link] = []
         """The established links, oldest first. Frames are sent on the first."""
         self.last_error: str | None = None
-        self.uncharged_frame_count = self.uncharged_byte_count = 0
+        self._uncharged_frame_count = self.uncharged_byte_count = 0
         """Work that is charged at the end of the current read."""
         self._name = member.name
         self._environment = environment
@@ -141,15 +146,17 @@ class Peer:
         is_busy = self._queue or self._dial_task or self._throttle_timer
         return not is_busy and all(link.is_settled for link in self.links)
 
-    def send_frames(self, frames: Sequence[Payload]) -> None:
-        """Write a single small frame at once if nothing precedes it. Queue any other until `flush`."""
+    def send_frames(self, frames: Sequence[Payload]) -> bool:
+        """Write a single small frame at once if nothing precedes it. Return False if `flush` must follow."""
         if len(frames) == 1 and self.links and not self._queue and self.links[0].is_writable:
             frame = frames[0]
-            if isinstance(frame, bytes) and len(frame) <= MAX_RECORD_SIZE - HEADER.size:
+            if isinstance(frame, bytes) and len(frame) <= _MAX_SMALL_FRAME_SIZE:
+                self._environment.active_peers.add(self)
                 self.links[0].send_small_frame(frame, not self._environment.is_outbound_only)
-                return
+                return True
         for frame in frames:
             self._enqueue_frame(frame)
+        return False
 
     def flush(self) -> None:
         """Write queued frames until the link applies backpressure, or dial if there is no link."""
@@ -289,12 +296,13 @@ class Peer:
             conflicts.record_conflict(self._name)
 
     def handle_frame(self, frame: bytes) -> None:
-        self._environment.on_frame(self._name, frame)
+        frame_count = self._environment.on_frame(self._name, frame)
+        self._uncharged_frame_count += frame_count or 0
 
     def handle_read(self, frame_count: int, byte_count: int, is_progress_only: bool) -> None:
         self._environment.active_peers.add(self)
-        self.charge_work(frame_count + self.uncharged_frame_count, byte_count + self.uncharged_byte_count)
-        self.uncharged_frame_count = self.uncharged_byte_count = 0
+        self.charge_work(frame_count + self._uncharged_frame_count, byte_count + self.uncharged_byte_count)
+        self._uncharged_frame_count = self.uncharged_byte_count = 0
         if is_progress_only:
             self._environment.on_progress(self._name)
 

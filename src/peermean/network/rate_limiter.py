@@ -19,9 +19,11 @@ class RateLimiter:
         cost_seconds = frame_count / limits.peer_frames_per_second + byte_count / limits.peer_bytes_per_second
         if not is_pinned:
             cost_seconds /= limits.unpinned_rate_share
-        refill_time = max(self._refill_times.get(name, now_seconds), now_seconds) + cost_seconds
+        refill_time = self._refill_times.get(name, now_seconds)
+        refill_time = (refill_time if refill_time > now_seconds else now_seconds) + cost_seconds
         self._refill_times[name] = refill_time
-        return max(refill_time - now_seconds - limits.peer_burst_seconds, 0.0)
+        delay_seconds = refill_time - now_seconds - limits.peer_burst_seconds
+        return delay_seconds if delay_seconds > 0 else 0.0
 
 
 class HandshakeLimiter:

@@ -11,6 +11,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.member import LightMember
 from peermean.network.framing import Payload
 from peermean.network.guests import GuestHandler
+from peermean.network.peer import FrameCallback
 from peermean.network.transport import Transport
 
 
@@ -19,7 +20,7 @@ class RotatingTransport(Transport):
         self,
         identity: Identity,
         listen_address: str | None,
-        on_frame: Callable[[str, bytes], None],
+        on_frame: FrameCallback,
         on_link_loss: Callable[[str], None],
         on_progress: Callable[[str], None],
     ) -> None:
@@ -78,11 +79,11 @@ class RotatingTransport(Transport):
         else:
             super().send_frames(name, frames)
 
-    def charge_work(self, name: str, frame_count: int, byte_count: int) -> None:
+    def charge_bytes(self, name: str, byte_count: int) -> None:
         if self._other_transport is not None and not self.is_connected(name):
-            self._other_transport.charge_work(name, frame_count, byte_count)
+            self._other_transport.charge_bytes(name, byte_count)
         else:
-            super().charge_work(name, frame_count, byte_count)
+            super().charge_bytes(name, byte_count)
 
     async def close(self) -> None:
         if self._other_transport is not None:

@@ -28,7 +28,7 @@ from peermean.network.key_conflicts import KeyConflicts
 from peermean.network.limits import TransportLimits, reserve_descriptors
 from peermean.network.link import Link
 from peermean.network.listener import Listener
-from peermean.network.peer import Peer, PeerEnvironment
+from peermean.network.peer import FrameCallback, Peer, PeerEnvironment
 from peermean.network.probe import ProbeResponse, RosterSummary
 from peermean.network.rate_limiter import RateLimiter
 from peermean.network.tls import Authenticator, create_client_context
@@ -45,7 +45,7 @@ class Transport:
         self,
         identity: Identity,
         listen_address: str | None,
-        on_frame: Callable[[str, bytes], None],
+        on_frame: FrameCallback,
         on_link_loss: Callable[[str], None],
         limits: TransportLimits | None = None,
         on_progress: Callable[[str], None] = lambda _: None,
@@ -178,14 +178,12 @@ class Transport:
         if peer is None:
             self.counters.frames_dropped += len(frames)
             return
-        peer.send_frames(frames)
-        if self._is_running:
+        if not peer.send_frames(frames) and self._is_running:
             peer.flush()
 
-    def charge_work(self, name: str, frame_count: int, byte_count: int) -> None:
-        """Add to the rate of `name` the work that the current call of `on_frame` has caused."""
+    def charge_bytes(self, name: str, byte_count: int) -> None:
+        """Add to the rate of `name` the replies that the current call of `on_frame` has caused."""
         if peer := self._peers.get(name):
-            peer.uncharged_frame_count += frame_count
             peer.uncharged_byte_count += byte_count
 
     def _create_peer(self, name: str) -> Peer | None:

@@ -82,8 +82,10 @@ class Services:
                 continue
             data = data or encode(frame)
             self.counters[f"bytes_{type(frame).__name__}"] += len(data)
-            if self.can_reach(peer):
+            if not self.can_reach(peer):
+                self.tunnel.send_frame(peer, data)
+            elif len(data) <= MAX_LINK_FRAGMENT_BYTES:
+                self.host.send_frame(peer, data)
+            else:
                 for fragment in split_frame(data, MAX_LINK_FRAGMENT_BYTES):
                     self.host.send_frame(peer, fragment)
-            else:
-                self.tunnel.send_frame(peer, data)

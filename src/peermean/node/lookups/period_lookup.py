@@ -398,7 +398,7 @@ class PeriodLookup:
             outcome = version.engine.owner.get_outcome(row.id.hex())
         if outcome is None:
             raise UnavailableError(f"the outcome of session {row.id.hex()} is damaged")
-        self._engines.transport.charge_work(requester_name, 0, len(outcome))
+        self._engines.transport.charge_bytes(requester_name, len(outcome))
         is_counted = requester_index in read_contributors(roster, outcome)
         return PeriodSession(row.id, roster.version, "counted" if is_counted else "not-counted")
 

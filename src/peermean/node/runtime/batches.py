@@ -9,7 +9,7 @@ frame to its peer, or for `MIN_ROUND_TRIP_SECONDS` (journal/speed-lone-session.m
 
 import asyncio
 import struct
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from typing import Annotated, cast
 
@@ -65,7 +65,7 @@ class Batcher:
         send_batches: Callable[[str, Sequence[Payload]], None],
         request_flush: Callable[[], object],
     ) -> None:
-        self.sent_byte_counts: Counter[int] = Counter()
+        self.sent_byte_counts = [0] * len(roster.all_members)
         """Per peer, the size of all frames so far."""
         self._members = roster.all_members
         self._roster_tag = get_roster_tag(roster)
@@ -93,7 +93,11 @@ class Batcher:
         if self._frames_by_peer:
             frames_by_peer, self._frames_by_peer = self._frames_by_peer, {}
             for peer, frames in frames_by_peer.items():
-                self._send_batches(self._members[peer].name, self._encode_batches(frames))
+                if len(frames) == 1 and len(frames[0]) <= MAX_BATCH_BYTES:
+                    batches: list[Payload] = [encode((self._roster_tag, frames))]
+                else:
+                    batches = self._encode_batches(frames)
+                self._send_batches(self._members[peer].name, batches)
 
     def _open_batch(self, peer: int) -> list[bytes]:
         if not self._frames_by_peer:

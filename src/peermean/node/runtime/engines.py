@@ -11,6 +11,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import product
@@ -252,9 +253,7 @@ class EngineGroup(EngineSet):
 
     def _run_engine(self, engine: Engine, is_first_run: bool) -> None:
         roster = engine.services.roster
-        engine.owner.add_status_listener(
-            lambda key: self.session_log.log_change(engine.owner.get_status(key))
-        )
+        engine.owner.add_status_listener(partial(self.session_log.schedule_change, engine))
         engine.owner.set_statistics_listener(self.statistics_listener)
         for listener in self.status_listeners:
             engine.owner.add_status_listener(listener)
@@ -311,49 +310,42 @@ class EngineGroup(EngineSet):
         running_versions = [(version.engine.services, version.transition) for version in self.versions]
         self.admission.update_members(self.installed_rosters, running_versions)
 
-    def _receive_batch(self, name: str, data: bytes) -> None:
+    def _receive_batch(self, name: str, data: bytes) -> int:
+        """Return for how many frames `name` is charged. Immediate replies to it are charged as bytes."""
         try:
             batch = decode_batch(data)
-            if batch.roster_tag == ROSTER_EXCHANGE_TAG:
-                self.transport.charge_work(name, VIOLATION_FRAME_COUNT, 0)
-                self._run_exchange_job(
-                    partial(self.roster_exchange.receive_frame, name, b"".join(batch.frames))
-                )
-                return
-            if batch.roster_tag == PEER_REQUEST_TAG:
-                self.transport.charge_work(name, PEER_REQUEST_FRAME_COUNT, 0)
-                job = partial(self.peer_requests.handle_frame, name, b"".join(batch.frames))
-                self.scheduler.guard.run_job(job, ("peer requests", name), is_repeated=True)
-                return
+            if batch.roster_tag not in self._versions_by_tag:
+                return self._receive_other_batch(name, batch)
         except ProtocolViolationError:
             logger.debug("dropped a malformed batch from %s", name)
-            self.transport.charge_work(name, VIOLATION_FRAME_COUNT, 0)
-            return
-        version = self._versions_by_tag.get(batch.roster_tag)
-        if version is None:
-            self._dropped_frame_senders.add(name)
-            self._run_exchange_job(partial(self.roster_exchange.handle_unknown_version, name))
-        elif (peer := version.roster.find_index(name)) is not None:
-            self._deliver_batch(version, peer, batch)
-        self.transport.charge_work(name, len(batch.frames), 0)
+            return VIOLATION_FRAME_COUNT
+        version, violation_count = self._versions_by_tag[batch.roster_tag], 0
+        if (peer := version.roster.find_index(name)) is not None:
+            engine, sent_counts = version.engine, self._batchers[version.roster.roster_id].sent_byte_counts
+            violation_count, sent_count = -engine.counters.get("protocol_violations", 0), sent_counts[peer]
+            if batch.frames:
+                self.scheduler.run_callback(engine.receive_frames, peer, batch.frames)
+            else:
+                self.scheduler.run_callback(engine.handle_link_loss, peer)
+            violation_count += engine.counters.get("protocol_violations", 0)
+            if sent_counts[peer] > sent_count:
+                self.transport.charge_bytes(name, sent_counts[peer] - sent_count)
         self.scheduler.flush_overdue_output()
+        return len(batch.frames) + VIOLATION_FRAME_COUNT * violation_count
 
-    def _deliver_batch(self, version: RosterEngine, peer: int, batch: Batch) -> None:
-        """Charge `peer` for the violations in `batch` and for the immediate replies to it."""
-        engine, sent_byte_counts = version.engine, self._batchers[version.roster.roster_id].sent_byte_counts
-        violation_count, sent_byte_count = (
-            engine.counters.get("protocol_violations", 0),
-            sent_byte_counts[peer],
-        )
-        if batch.frames:
-            self.scheduler.run_callback(engine.receive_frames, peer, batch.frames)
-        else:
-            self.scheduler.run_callback(engine.handle_link_loss, peer)
-        violation_count = engine.counters.get("protocol_violations", 0) - violation_count
-        sent_byte_count = sent_byte_counts[peer] - sent_byte_count
-        name = version.roster.members[peer].name
-        if violation_count or sent_byte_count:
-            self.transport.charge_work(name, VIOLATION_FRAME_COUNT * violation_count, sent_byte_count)
+    def _receive_other_batch(self, name: str, batch: Batch) -> int:
+        """Like `_receive_batch`, for a tag that is not that of a running version."""
+        if batch.roster_tag == ROSTER_EXCHANGE_TAG:
+            self._run_exchange_job(partial(self.roster_exchange.receive_frame, name, b"".join(batch.frames)))
+            return VIOLATION_FRAME_COUNT
+        if batch.roster_tag == PEER_REQUEST_TAG:
+            job = partial(self.peer_requests.handle_frame, name, b"".join(batch.frames))
+            with suppress(ProtocolViolationError):
+                self.scheduler.guard.run_job(job, ("peer requests", name), is_repeated=True)
+            return PEER_REQUEST_FRAME_COUNT
+        self._dropped_frame_senders.add(name)
+        self._run_exchange_job(partial(self.roster_exchange.handle_unknown_version, name))
+        return len(batch.frames)
 
     def _handle_progress(self, name: str) -> None:
         for version in self.versions:

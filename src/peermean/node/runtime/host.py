@@ -13,7 +13,6 @@ from peermean.membership.roster import Roster
 from peermean.node.runtime.scheduler import Scheduler
 from peermean.node.workers.solver_worker import SolverWorker
 from peermean.protocol.core.host import LOCK_PREFIX
-from peermean.protocol.core.job_guard import JobGuard
 from peermean.storage.store import Store
 
 _TIMER_RESOLUTION_SECONDS = 0.0015  # libuv truncates the clock, and rounds the delay, to milliseconds.
@@ -30,15 +29,13 @@ class NodeHost:
         self, roster: Roster, store: Store, scheduler: Scheduler, send_frame: Callable[[int, bytes], None]
     ) -> None:
         self.send_frame = send_frame
+        self.job_guard = scheduler.guard
+        self.get_monotonic_seconds = time.monotonic
         self._key_prefix = get_key_prefix(roster)
         self._store = store
         self._scheduler = scheduler
         self._solver = SolverWorker()
         self._loop = asyncio.get_running_loop()
-
-    @property
-    def job_guard(self) -> JobGuard:
-        return self._scheduler.guard
 
     def write(self, key: str, value: bytes) -> None:
         self._store.write(self._get_namespace(key) + key, value)
@@ -74,9 +71,6 @@ class NodeHost:
         return self._solver.call_when_solved(
             solve, lambda prices: self._scheduler.run_callback(callback, prices)
         )
-
-    def get_monotonic_seconds(self) -> float:
-        return time.monotonic()
 
     def get_unix_seconds(self) -> float:
         return time.time()

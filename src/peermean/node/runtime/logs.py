@@ -15,6 +15,7 @@ from datetime import UTC, datetime
 
 MAX_BACKLOG_BYTES = 2**20
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}
+_encoder = json.JSONEncoder(default=str)
 
 
 class JsonFormatter(logging.Formatter):
@@ -34,7 +35,7 @@ class JsonFormatter(logging.Formatter):
             frames = traceback.extract_tb(record.exc_info[2])
             fields["exception"] = record.exc_info[0].__name__
             fields["traceback"] = [f"{frame.filename}:{frame.lineno} in {frame.name}" for frame in frames]
-        return json.dumps(fields, default=str)
+        return _encoder.encode(fields)
 
 
 class NonBlockingHandler(logging.Handler):
@@ -82,4 +83,6 @@ def configure_logging(level: str) -> None:
     handler = NonBlockingHandler(sys.stderr.fileno())
     handler.setFormatter(JsonFormatter())
     logging.basicConfig(level=level.upper(), handlers=[handler], force=True)
+    logging._srcfile = None  # The documented way to skip the search for the caller, which no line shows.
+    logging.logThreads = logging.logProcesses = logging.logMultiprocessing = False
     logging.captureWarnings(True)

@@ -116,7 +116,7 @@ class PeerRequests:
                 future.set_result(envelope.reply)
         elif self._is_member(name) or isinstance(envelope.request, PeriodSessionsRequest):
             reply = self.handlers[type(envelope.request)](name, envelope.request)
-            self._transport.charge_work(name, 0, len(reply or b""))
+            self._transport.charge_bytes(name, len(reply or b""))
             self._send_envelope(name, _Envelope(envelope.number, None, reply))
 
     def _send_envelope(self, name: str, envelope: _Envelope) -> None:

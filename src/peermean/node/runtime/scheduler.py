@@ -9,7 +9,6 @@ import logging
 import sys
 import time
 from collections.abc import Callable
-from functools import partial
 from typing import Protocol, TypeVarTuple
 
 from peermean.protocol.core.job_guard import AbortHistory, JobGuard
@@ -79,9 +78,15 @@ class Scheduler:
 
     def run_callback(self, callback: Callable[[*Arguments], None], *arguments: *Arguments) -> None:
         """Pass a frame, timer or storage event to an engine, and then run the jobs that it queues."""
-        if not self._is_stopped:
+        if self._is_stopped or self._store.is_stopped:
+            return
+        if not self._is_scheduled:
             self.wake()
-            self.guard.run_job(partial(callback, *arguments), expected_errors=())
+        write_count = self._store.write_count
+        try:
+            callback(*arguments)
+        except Exception as error:
+            self.guard.handle_failure(error, write_count, (), is_repeated=False)
 
     def flush_overdue_output(self) -> None:
         """Release frames and commits that have waited for the loop. Never call it from within a job."""

@@ -4,6 +4,7 @@ import logging
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from peermean.protocol.engine.engine import Engine
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.status import SessionStatus
 
@@ -25,8 +26,20 @@ class _LoggedSession:
 class SessionLog:
     def __init__(self) -> None:
         self._sessions: dict[str, _LoggedSession] = {}
+        self._changed_sessions: dict[str, Engine] = {}
 
-    def log_change(self, status: SessionStatus) -> None:
+    def schedule_change(self, engine: Engine, session_id: str) -> None:
+        """Log it after the frames of the current job have left, since a close passes through every node."""
+        if not self._changed_sessions:
+            engine.services.host.call_later(0.0, self._log_changes)
+        self._changed_sessions[session_id] = engine
+
+    def _log_changes(self) -> None:
+        sessions, self._changed_sessions = self._changed_sessions, {}
+        for session_id, engine in sessions.items():
+            self._log_change(engine.owner.get_status(session_id))
+
+    def _log_change(self, status: SessionStatus) -> None:
         logged = self._sessions.setdefault(status.id, _LoggedSession())
         event = _EVENTS.get(status.status, "session closed")
         if event != logged.event:

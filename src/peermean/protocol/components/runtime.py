@@ -14,6 +14,7 @@ from peermean.membership.roster import Roster
 from peermean.protocol.components.component import Component, FrameHandler, FrameHandlers
 from peermean.protocol.core import frames
 from peermean.protocol.core.host import Host
+from peermean.protocol.core.job_guard import Scope
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, INVENTORY_INTERVAL_SECONDS
 from peermean.protocol.delivery.fragments import Fragment, Reassembler
@@ -33,6 +34,8 @@ from peermean.protocol.services import Services
 MAX_REQUESTS_PER_ROUND = 512
 """Per peer, of the frames that cause a long reply or much work."""
 OWN_FRAME_PRIORITY = -1
+_FRAMES_KIND = "frames"
+"""The scope of all frames of one peer. A handler's job has the scope of the peer and its type of frame."""
 UNEVENTFUL_ROUND_COUNT = round(INVENTORY_INTERVAL_SECONDS / IDLE_ROUND_SECONDS) + 3
 """After this many idle rounds with only heartbeats, a member that has finished all work becomes quiet.
 By then an inventory has reported its last change, even if the first of these rounds were short."""
@@ -48,6 +51,7 @@ class Runtime:
         """Without `lineage`, the member knows no other version, and stores none."""
         self.counters: Counter[str] = Counter()
         self.components: list[Component] = []
+        self._job_guard = host.job_guard
         own_index = roster.get_index(identity.name)
         self._neighbors = roster.neighbors[own_index]
         self._unsynchronized_neighbors = set(self._neighbors)
@@ -90,6 +94,8 @@ class Runtime:
         self._uneventful_round_count = 0
         self._request_counts: Counter[int] = Counter()
         self._request_types: set[type] = set()
+        self._component_types: set[type] = set()
+        """Those whose violations the owner sees as observations."""
         self._control_handlers: dict[type, FrameHandler] = {}
         self.add_request_handlers(
             {frames.RecordQuery: recovery.handle_query, frames.RecordReply: recovery.handle_reply}
@@ -125,8 +131,8 @@ class Runtime:
         """Route the frames of `components`. They get each event in the order in which they were added."""
         self.components += components
         for component in components:
-            handlers = component.get_frame_handlers().items()
-            self.add_frame_handlers({key: partial(self._observe_handler, item) for key, item in handlers})
+            self.add_frame_handlers(handlers := component.get_frame_handlers())
+            self._component_types.update(handlers)
 
     def add_frame_handlers(self, handlers: FrameHandlers) -> None:
         for frame_type, handler in handlers.items():
@@ -138,7 +144,7 @@ class Runtime:
     def add_request_handlers(self, handlers: FrameHandlers) -> None:
         """Like `add_frame_handlers`, for frames that senders repeat. `MAX_REQUESTS_PER_ROUND` limits them."""
         self._request_types.update(handlers)
-        self.add_frame_handlers({key: partial(self._handle_request, item) for key, item in handlers.items()})
+        self.add_frame_handlers(handlers)
 
     def decode_frame(self, data: bytes) -> frames.BaseFrame:
         """Decode a frame of `core.frames` or of a component."""
@@ -159,10 +165,9 @@ class Runtime:
         if self._vote_witnesses.is_superseded:
             return  # Another copy of this member has acted, so this one must not until the node restarts it.
         failure = None
-        guard, name = self.services.host.job_guard, self.services.roster.members[peer].name
         for data in encoded_frames:
             try:
-                guard.run_job(partial(self._receive_frame, peer, name, data), ("frames", name))
+                self._receive_frame(peer, data)
             except ProtocolViolationError:
                 self.counters["protocol_violations"] += 1
             except Exception as error:
@@ -216,49 +221,62 @@ class Runtime:
     def _queue_own_frame(self, frame: frames.BaseFrame) -> None:
         handle_frame = partial(self._control_handlers[type(frame)], self.services.own_index, frame)
         scope = type(frame).__name__, self.services.identity.name
-        self._job_queue.add_job(
-            OWN_FRAME_PRIORITY, partial(self.services.host.job_guard.run_job, handle_frame, scope)
-        )
+        self._job_queue.add_job(OWN_FRAME_PRIORITY, partial(self._job_guard.run_job, handle_frame, scope))
 
-    def _receive_frame(
-        self, peer: int, name: str, data: bytes, excluded_types: tuple[type, ...] = ()
-    ) -> None:
-        frame: Any = self.decode_frame(data)
-        if type(frame) in excluded_types:
-            raise ProtocolViolationError(f"a {type(frame).__name__} frame must not be nested")
-        if self._uneventful_round_count and type(frame) not in _HEARTBEAT_TYPES:
-            self._record_event()
-        handler = self._control_handlers.get(type(frame))
-        if handler is not None:
-            scope, is_request = (type(frame).__name__, name), type(frame) in self._request_types
-            self.services.host.job_guard.run_job(partial(handler, peer, frame), scope, is_repeated=is_request)
-        elif isinstance(frame, frames.InstanceFrame):
-            self._route_instance_frame(peer, frame, len(data))
+    def _receive_frame(self, peer: int, data: bytes, excluded_types: tuple[type, ...] = ()) -> None:
+        """Run the frame as a job. `JobGuard.run_job` would need a closure and a scope for each frame."""
+        guard = self._job_guard
+        if guard.store.is_stopped or (guard.history.resume_times and self._is_suspended(_FRAMES_KIND, peer)):
+            return
+        write_count, handled_type = guard.store.write_count, None
+        try:
+            frame: Any = self.decode_frame(data)
+            frame_type = type(frame)
+            if frame_type in excluded_types:
+                raise ProtocolViolationError(f"a {frame_type.__name__} frame must not be nested")
+            if self._uneventful_round_count and frame_type not in _HEARTBEAT_TYPES:
+                self._record_event()
+            if frame_type not in self._control_handlers:
+                self._receive_instance_frame(peer, frame, len(data))
+            elif not (guard.history.resume_times and self._is_suspended(frame_type.__name__, peer)):
+                handled_type = frame_type
+                if frame_type in self._request_types:
+                    self._count_request(peer)
+                self._control_handlers[frame_type](peer, frame)
+        except ProtocolViolationError as error:
+            if handled_type in self._component_types:
+                self.services.record_observation(peer, str(error))
+            raise
+        except Exception as error:
+            scopes = self._list_scopes(handled_type.__name__ if handled_type else _FRAMES_KIND, peer)
+            guard.handle_failure(error, write_count, scopes, handled_type in self._request_types)
+
+    def _list_scopes(self, kind: str, peer: int) -> list[Scope]:
+        return [(kind, self.services.roster.members[peer].name)]
+
+    def _is_suspended(self, kind: str, peer: int) -> bool:
+        return self._job_guard.history.is_suspended(self._list_scopes(kind, peer))
+
+    def _receive_instance_frame(self, peer: int, frame: frames.BaseFrame, size: int) -> None:
+        if isinstance(frame, frames.InstanceFrame):
+            self._route_instance_frame(peer, frame, size)
         elif type(frame) is not frames.Relayed:
             raise ProtocolViolationError(f"this engine has no handler for {type(frame).__name__} frames")
         elif self._relay.handle_frame(peer, frame):
-            self._route_instance_frame(frame.source, frame, len(data))
+            self._route_instance_frame(frame.source, frame, size)
 
     def _receive_tunneled_frame(self, source: int, data: bytes) -> None:
         self._failure_detector.record_frame(source)
-        self._receive_frame(source, self.services.roster.members[source].name, data, (Tunneled,))
+        self._receive_frame(source, data, (Tunneled,))
 
     def _handle_fragment(self, peer: int, fragment: Fragment) -> None:
         if data := self.reassembler.add_fragment(peer, fragment):
-            self._receive_frame(peer, self.services.roster.members[peer].name, data, (Fragment, Tunneled))
+            self._receive_frame(peer, data, (Fragment, Tunneled))
 
-    def _observe_handler(self, handler: FrameHandler, peer: int, frame: object) -> None:
-        try:
-            handler(peer, frame)
-        except ProtocolViolationError as error:
-            self.services.record_observation(peer, str(error))
-            raise
-
-    def _handle_request(self, handler: FrameHandler, peer: int, frame: object) -> None:
+    def _count_request(self, peer: int) -> None:
         self._request_counts[peer] += 1
         if self._request_counts[peer] > MAX_REQUESTS_PER_ROUND:
             raise ProtocolViolationError(f"more than {MAX_REQUESTS_PER_ROUND} catch-up frames in one round")
-        handler(peer, frame)
 
     def _handle_probe(self, peer: int, frame: frames.ProbeFrame) -> None:
         if self._failure_detector.handle_probe(peer, frame):

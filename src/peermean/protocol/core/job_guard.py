@@ -95,8 +95,13 @@ class JobGuard:
         except expected_errors:
             raise
         except Exception as error:
-            self._on_failure(error)
-            self.abort_if_incomplete(error, write_count, scopes, is_repeated)
+            self.handle_failure(error, write_count, scopes, is_repeated)
+
+    def handle_failure(
+        self, error: Exception, write_count: int, scopes: Sequence[Scope], is_repeated: bool
+    ) -> None:
+        self._on_failure(error)
+        self.abort_if_incomplete(error, write_count, scopes, is_repeated)
 
     def abort_if_incomplete(
         self, error: Exception, write_count: int, scopes: Sequence[Scope], is_repeated: bool
