@@ -93,7 +93,8 @@ def main() -> None:
                 count = sum(client.get_metrics().get(_HOP_COUNT_METRIC, 0) for client in clients)
                 hop_count, previous_count = count - previous_count, count
                 print(
-                    f"{size:7} bytes{', stored' * is_stored:8}: {1e6 * cpu_seconds / hop_count:5.0f} µs of CPU, "
+                    f"{size:7} bytes{', stored' * is_stored:8}: "
+                    f"{1e6 * cpu_seconds / hop_count:5.0f} µs of CPU, "
                     f"{1e3 * CASE_SECONDS * options.tokens / hop_count:5.2f} ms per hop"
                 )
         finally:
