@@ -64,14 +64,12 @@ class PartLoader:
         self._unused_parts.pop(session_id, None)
 
     def _build_part(self, participant: Participant) -> SessionPart:
-        """The part is kept until its session is admitted, so that previews do not repeat the work."""
-        parts = self._unused_parts
-        cached_participant, part = parts.get(participant.session_id, (None, None))
-        if part is None or cached_participant != participant:
-            part = self.create_part(participant, FORMAT_VERSION)
-            if sum(item.layout.length for _, item in parts.values()) > MAX_UNUSED_ELEMENTS:
-                parts.popitem()  # Sessions tend to close in order, so the older parts are needed first.
-            parts[participant.session_id] = participant, part
+        """The part is kept, so that neither a further preview nor the admission repeats the work."""
+        parts, is_new = self._unused_parts, participant.session_id not in self._unused_parts
+        part = self.create_part(participant, FORMAT_VERSION)
+        if is_new and sum(item.layout.length for _, item in parts.values()) > MAX_UNUSED_ELEMENTS:
+            parts.popitem()  # Sessions tend to close in order, so the older parts are needed first.
+        parts[participant.session_id] = participant, part
         return part
 
     def _list_missing_histories(
@@ -81,6 +79,10 @@ class PartLoader:
         return [item for item in histories if not self._histories.has_history(record.topic, *item)]
 
     def create_part(self, participant: Participant, format_version: int) -> SessionPart:
+        """It takes over the part of an earlier preview with the same histories."""
+        cached_participant, part = self._unused_parts.pop(participant.session_id, (None, None))
+        if part is not None and (cached_participant, format_version) == (participant, FORMAT_VERSION):
+            return part
         record = self._registry.read_required_record(participant.session_id)
         histories = [
             self._histories.read_history(record.topic, *item) for item in participant.list_histories()
