@@ -175,10 +175,13 @@ class Verifier:
 
     def _store_offsets(self, frame: Certify, verified: VerifiedSharing) -> None:
         evidence, sharing = frame.evidence, verified.sharing
+        if not evidence.offsets:
+            return
         subject = compute_receipt_subject(
             sharing, verified.statement, evidence.joint_fingerprints, frame.header.digest
         )
-        mac_keys = self._context.get_mac_keys(sharing.context.shard)
+        shard_keys = self._context.get_mac_keys(sharing.context.shard)
+        mac_keys = {index: shard_keys[index] for index in evidence.offsets}
         missing_indexes = sorted(mac_keys.keys() - find_confirmed_indexes(subject, evidence.tags, mac_keys))
         if offsets := {index: evidence.offsets[index] for index in missing_indexes}:
             self._offset_server.store_offsets(frame.header, frame.role, frame.commitment, offsets)
