@@ -6,11 +6,12 @@ from peermean.errors import ConflictError
 from peermean.protocol.chain.chain import Chain
 from peermean.protocol.chain.pipeline import Pipeline
 from peermean.protocol.chain.refusals import FAILED_OPENING_REASON
-from peermean.protocol.repair.blinded_shares import RecoveryHelper
+from peermean.protocol.repair.exchange import Exchange
 from peermean.protocol.sessions.outcome import render_result, verify_outcome
 from peermean.store_keys import EPHEMERAL_SEGMENT
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.simulator import Simulation
+from tests.faults.test_lost_shares import create_stalled_session
 from tests.faults.test_recovery import replace_disk
 from tests.protocol.amendments.support import NEW_POLICY, Network
 from tests.protocol.amendments.test_joint_restores import collect_answers, create_backups
@@ -168,12 +169,18 @@ def test_session_ends_after_moves_and_lost_disks(lost_count, expected_reason):
     assert (status.is_final, status.reason) == (True, expected_reason)
 
 
-def test_failing_recovery_of_shares_that_exist_refuses_nothing(monkeypatch):
-    monkeypatch.setattr(RecoveryHelper, "_serve_blinding", lambda *_: None)
-    network, session_id = move_members_during_a_submission(0)
-    network.simulation.run_for(90)
+def test_failing_recovery_and_the_notices_of_two_cheaters_refuse_nothing(monkeypatch):
+    network = CheckedNetwork(len(MEMBERS), seed=1)
+    session_id = create_stalled_session(network)
+    for cheater in (3, 4):
+        network.get_engine(cheater).chain.failed_openings._is_permanent = lambda _: True
+    with monkeypatch.context() as patch:
+        patch.setattr(Exchange, "send_value", lambda *_: None)
+        network.simulation.run_for(60)
+    assert network.count_events("repair_failed_recoveries") > len(MEMBERS)
     assert not network.get_engine(0).chain.failed_openings.list_missing_members(bytes.fromhex(session_id))
-    assert network.get_status(0, session_id).reason != FAILED_OPENING_REASON
+    network.simulation.wait_until_final(session_id, MEMBERS, 120)
+    assert network.get_status(0, session_id).status == "done"
 
 
 def lose_disks_during_the_solve(lost_disk_count):

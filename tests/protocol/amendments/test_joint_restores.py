@@ -265,7 +265,8 @@ def test_member_that_is_off_between_its_confirmation_and_the_refusal_reports_the
     assert "February" in {status.period for status in list_open_sessions(network)}
 
 
-def test_lost_session_is_not_announced_again_if_its_replacement_has_a_result():
+@pytest.mark.parametrize("is_refusal_first", [False, True])
+def test_lost_session_is_not_announced_again_if_its_replacement_has_a_result(is_refusal_first, monkeypatch):
     network = Network()
     network.submit_inputs(lost_id := network.announce_session("first"))
     backups = create_backups(network, MEMBERS)
@@ -277,6 +278,13 @@ def test_lost_session_is_not_announced_again_if_its_replacement_has_a_result():
     restore_backups(network, {member: backups[member] for member in RESTORED_MEMBERS})
     wait_until_recovered(network)
     network.restart(INTACT_MEMBER)
+    if is_refusal_first:
+        with monkeypatch.context() as patch:
+            patch.setattr(CatchUp, "handle_announcement_reply", lambda *_: None)
+            network.run_for(1)
+            wait_until_recovered(network)
+            network.wait_until_ended(lost_id, [0])
+            network.run_for(2)
     for _ in range(6):
         network.run_for(10)
         wait_until_recovered(network)
@@ -459,7 +467,7 @@ def test_restored_members_without_a_quorum_report_the_stall_and_take_no_announce
     run_session(network, "first")
 
 
-def run_random_restore(seed):
+def run_random_restore(seed, is_renewed):
     """Take backups at random instants under load, and start the members in random order.
 
     A few disks are empty or intact instead, and a few members restart during the recovery.
@@ -493,7 +501,8 @@ def run_random_restore(seed):
         network.run_for(generator.uniform(0, 1.5))
         network.restart(member)
     wait_until_recovered(network)
-    run_session(network, "after")
+    if is_renewed:
+        run_session(network, "after")
     network.restart(intact_member)
     for _ in range(6):
         network.run_for(10)
@@ -509,4 +518,9 @@ def run_random_restore(seed):
 
 @pytest.mark.parametrize("seed", range(6))
 def test_backups_from_random_instants_recover(seed):
-    run_random_restore(seed)
+    run_random_restore(seed, is_renewed=True)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_backups_from_random_instants_recover_before_any_announcement(seed):
+    run_random_restore(seed, is_renewed=False)

@@ -18,7 +18,7 @@ from peermean.protocol.components.component import Component
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.quorum import decode_bitmap
 from peermean.protocol.core.slots import MANIFEST_ROLE, compute_consensus_id
-from peermean.protocol.core.timeouts import SEAL_TIMEOUT_SECONDS
+from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, SEAL_TIMEOUT_SECONDS
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.engine.summarizer import Summarizer
@@ -74,6 +74,10 @@ class ChainLink(Component):
         if chain.is_renewal_required and not chain.others.has_known("recovery", SEAL_TIMEOUT_SECONDS):
             return True
         return chain.head.agreement.rules.amendments.is_seal_imminent()
+
+    @property
+    def has_gap(self) -> bool:
+        return self._chain.succession.gap is not None
 
     def handle_round(self) -> None:
         if self._chain.succession.seal is not None:
@@ -205,11 +209,17 @@ class ChainLink(Component):
             self._overtaken_ids.append(record.session_id)
 
     def _repeat_announcements(self) -> None:
-        """A session that its organizer has closed, cancelled or replaced meanwhile is not repeated."""
+        """A session that its organizer has closed, cancelled or replaced meanwhile is not repeated.
+
+        If a later chain has a gap, the member that has supplied a refusal may be sending its replacement.
+        """
         host = self.services.host
         chains: list[LinkedChain] = [self] if self._chain.succession.seal is None else []
         chains += (chain for _, chain in self._lineage.iterate_later_chains(self._roster.version))
+        may_lack_replacement = any(chain.has_gap for chain in chains if chain is not self)
         for session_id in list(self._overtaken_ids) if chains else ():
+            if may_lack_replacement and not self._chain.others.has_known(session_id, MAX_LAG_SECONDS):
+                continue
             record = self._registry.read_required_record(session_id)
             has_ended = (
                 record.is_closed

@@ -32,6 +32,9 @@ class LinkedChain(Protocol):
     @property
     def is_about_to_seal(self) -> bool: ...
 
+    @property
+    def has_gap(self) -> bool: ...
+
     def request_renewal(self) -> None:
         """Have the chain sealed after a gap or a change of light members. Call it before an announcement."""
 
