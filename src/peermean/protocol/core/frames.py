@@ -7,6 +7,8 @@ import msgspec
 from peermean.crypto.hashing import compute_digest
 from peermean.decoding import decode_peer_data
 
+MAX_JOINT_CLOSE_COUNT = 32
+"""The record of each session stores the whole `JointClose`."""
 MAX_FINISHED_COUNT = 128
 """The IDs in one `Finished` frame."""
 
@@ -92,8 +94,26 @@ class Close(BaseFrame, tag=9, frozen=True):
     denial: bytes = b""
     """That of all members. Only with it does a cancellation end a half-opened session, and then no other."""
 
+    @property
+    def session_ids(self) -> tuple[bytes, ...]:
+        return (self.session_id,)
+
     def compute_statement(self) -> bytes:
         return compute_digest("close", self.session_id, self.is_cancellation, self.denial)
+
+
+class JointClose(Close, tag=20, frozen=True):
+    """Closes several sessions of one organizer with one signature. It is never a cancellation."""
+
+    organizer: int = 0
+    further_ids: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=MAX_JOINT_CLOSE_COUNT - 1)] = ()
+
+    @property
+    def session_ids(self) -> tuple[bytes, ...]:
+        return self.session_id, *self.further_ids
+
+    def compute_statement(self) -> bytes:
+        return compute_digest("joint close", self.organizer, self.session_ids)
 
 
 class Finished(BaseFrame, tag=10, frozen=True):
@@ -314,6 +334,7 @@ Frame = (
     | Relayed
     | RouteUpdate
     | Close
+    | JointClose
     | HistoryRequest
     | HistoryOffer
     | HistoryRecordRequest

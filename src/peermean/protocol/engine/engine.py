@@ -55,6 +55,7 @@ class Engine(Runtime):
         self.add_frame_handlers(
             {
                 frames.Close: lifecycle.handle_close,
+                frames.JointClose: lifecycle.handle_joint_close,
                 frames.Finished: lifecycle.handle_finished,
                 frames.OutcomeReply: lifecycle.handle_outcome_reply,
                 frames.HistoryReply: lifecycle.history_exchange.handle_reply,

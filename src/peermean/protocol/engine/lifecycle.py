@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import filterfalse
 
-from peermean.crypto.hashing import compute_digest
+from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.protocol.chain.chain import Chain
 from peermean.protocol.chain.refusals import FAILED_OPENING_REASON, HALF_OPENED_REASON, LOST_SESSION_REASON
 from peermean.protocol.core.frames import (
@@ -14,6 +14,7 @@ from peermean.protocol.core.frames import (
     Finished,
     Frame,
     HistoryReply,
+    JointClose,
     OutcomeReply,
     PeriodReply,
     encode,
@@ -22,7 +23,6 @@ from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, find_slot_number
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
-from peermean.protocol.delivery.broadcast_tree import split_recipients
 from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.delivery.uploader import Uploader
 from peermean.protocol.engine.history_scheduler import HistoryScheduler
@@ -35,6 +35,7 @@ from peermean.protocol.services import Services
 from peermean.protocol.sessions.announcement import Announcement, sign_close, verify_close
 from peermean.protocol.sessions.backfill import MIN_SKIPPED_COUNT, Backfill
 from peermean.protocol.sessions.catch_up import CatchUp
+from peermean.protocol.sessions.close_flood import CloseFlood
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.history_exchange import HistoryExchange
@@ -73,6 +74,7 @@ class SessionLifecycle:
         self._unannounced_ids: list[bytes] = []
         """Sessions with a durable outcome, for the next `Finished` frame to the neighbors."""
         self._deadlines = Deadlines(services, registry)
+        self._close_flood = CloseFlood(services, registry)
         self._clock_readings: dict[bytes, bool] = {}
         """True for the inventory's `due_ids`, and False for its `set_back_ids`."""
         uploader = self.uploader = Uploader(
@@ -166,21 +168,30 @@ class SessionLifecycle:
     def handle_close(self, peer: int, close: Close) -> None:
         """A close that precedes its announcement is dropped. The next inventory asks for it again."""
         self.inventory.interrupt_grouping()
-        record = self.registry.unfinished.get(close.session_id)
-        if record is None or (close.is_cancellation and bool(close.denial) != record.is_half_opened):
-            return
-        if (record.signed_cancellation if close.is_cancellation else record.signed_close) is None:
-            verify_close(self._services.roster, record.organizer, close, self._services.lineage)
-            self._apply_close(record, close, sender=peer)
+        records = map(self.registry.unfinished.get, close.session_ids)
+        if records_to_close := [record for record in records if record and _needs_close(record, close)]:
+            organizer = records_to_close[0].organizer
+            verify_close(self._services.roster, organizer, close, self._services.lineage)
+            self._close_flood.forward_close(close, organizer, peer)
+            for record in records_to_close:
+                self._apply_close(record, close)
+
+    def handle_joint_close(self, peer: int, close: JointClose) -> None:
+        if close.is_cancellation or close.denial or set(map(len, close.session_ids)) != {DIGEST_SIZE}:
+            raise ProtocolViolationError("a joint close is a cancellation, or has a malformed session ID")
+        self.handle_close(peer, close)
 
     def close_session(self, record: SessionRecord, is_cancellation: bool = False) -> None:
         """Close or cancel a session of this member."""
-        close = Close(record.session_id, is_cancellation)
-        self._apply_close(record, sign_close(self._services.identity, close))
+        self._publish_close(record, Close(record.session_id, is_cancellation))
 
     def _cancel_half_opened_session(self, record: SessionRecord, denial: bytes) -> None:
-        close = Close(record.session_id, is_cancellation=True, denial=denial)
-        self._apply_close(record, sign_close(self._services.identity, close))
+        self._publish_close(record, Close(record.session_id, is_cancellation=True, denial=denial))
+
+    def _publish_close(self, record: SessionRecord, unsigned: Close) -> None:
+        close = sign_close(self._services.identity, unsigned)
+        self._apply_close(record, close)
+        self._close_flood.publish_close(close)
 
     def handle_finished(self, peer: int, frame: Finished) -> None:
         for result_id in (frame.result_id, *frame.further_ids):
@@ -357,24 +368,15 @@ class SessionLifecycle:
         for listener in self.status_listeners:
             listener(record.session_id.hex())
 
-    def _apply_close(self, record: SessionRecord, close: Close, sender: int | None = None) -> None:
+    def _apply_close(self, record: SessionRecord, close: Close) -> None:
         if close.is_cancellation:
             record.signed_cancellation = close
         else:
             record.signed_close, record.is_closed = close, True
         self.registry.save_record(record)
-        self._forward_close(close, record.organizer, sender)
         self.inventory.interrupt_grouping()
         self.chain.queue_update()
         self._notify_listeners(record)
-
-    def _forward_close(self, close: Close, organizer: int, sender: int | None) -> None:
-        services, frame = self._services, encode(close)
-        urgent_peers, other_neighbors = split_recipients(services.roster, services.own_index, organizer)
-        for peers, data in ((urgent_peers, frame), (other_neighbors, DeferrableFrame(frame))):
-            for peer in peers:
-                if peer != sender:
-                    services.host.send_frame(peer, data)
 
     def _finish_part(
         self, progress: SessionProgress, part: SessionPart | None, certificate: ResultCertificate
@@ -455,3 +457,11 @@ class SessionLifecycle:
             frame = DeferrableFrame(encode(Finished(first_id, tuple(further_ids))))
             for neighbor in self._services.neighbors:
                 self._services.host.send_frame(neighbor, frame)
+
+
+def _needs_close(record: SessionRecord, close: Close) -> bool:
+    if isinstance(close, JointClose) and close.organizer != record.organizer:
+        return False
+    if close.is_cancellation:
+        return record.signed_cancellation is None and bool(close.denial) == record.is_half_opened
+    return record.signed_close is None

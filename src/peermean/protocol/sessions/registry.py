@@ -9,7 +9,7 @@ import msgspec
 
 from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import Roster
-from peermean.protocol.core.frames import Close, encode
+from peermean.protocol.core.frames import Close, JointClose, encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.services import MAX_OBSERVATIONS
 from peermean.protocol.sessions.announcement import Announcement, decode_announcement
@@ -51,7 +51,7 @@ class SessionRecord(msgspec.Struct):
     """The topic's newest history when the announcement arrived."""
     is_closed: bool = False
     """Whether this member has verified a close, or has other proof that the submissions have ended."""
-    signed_close: Close | None = None
+    signed_close: Close | JointClose | None = None
     signed_cancellation: Close | None = None
     is_half_opened: bool = False
     """Whether an earlier protocol version may have opened or cancelled it; see `migration`."""
