@@ -24,6 +24,7 @@ LARGE_ALLIANCE_THRESHOLDS = {
     "engine.lifecycle.MIN_SKIPPED_COUNT": 1,
     "summation.exchange.SMALL_BATCH_BYTES": 0,
     "delivery.gossip.MAX_FLOODED_BYTES": 256,
+    "delivery.vote_combiner.MIN_COMBINING_MEMBER_COUNT": 0,
 }
 """Constants in `peermean.protocol`, with values at which a few members, lanes and sessions are many."""
 

@@ -3,7 +3,7 @@
 from enum import IntEnum
 
 from peermean.protocol.consensus.views import SkipNotice, ViewNotice
-from peermean.protocol.core.quorum import QuorumCertificate, Vote
+from peermean.protocol.core.quorum import QuorumCertificate, Vote, VoteSum
 from peermean.protocol.core.step import Message
 
 
@@ -56,6 +56,7 @@ class CertifiedValue(Message, tag=46, frozen=True):
 
 MESSAGE_TYPES: tuple[type[Message], ...] = (
     Vote,
+    VoteSum,
     ViewNotice,
     SkipNotice,
     Certificate,

@@ -6,12 +6,14 @@ A certificate is a BLS multi-signature of at least Q members. Any two such sets 
 import math
 from collections.abc import Iterable
 from functools import lru_cache
+from typing import Annotated
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from peermean.crypto.hashing import compute_digest
+from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
+from peermean.crypto.multisignatures import VOTE_SIGNATURE_SIZE
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.step import Context, Message, ProtocolViolationError
 
@@ -20,6 +22,7 @@ MemberMask = NDArray[np.bool_]
 HONEST_MAJORITY_COUNT = 2 * FAULT_BOUND + 1
 """Among this many neighbors of one member, the honest ones are a majority."""
 LISTED_NAME_COUNT = 5
+MAX_SUMMED_VOTES = 64
 
 
 class QuorumCertificate(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -32,6 +35,19 @@ class Vote(Message, tag=40, frozen=True):
     role: str
     digest: bytes
     signature: bytes
+
+
+class VoteSum(Message, tag=48, frozen=True):
+    """From a relay: `signature` is the sum of the votes of `voters`."""
+
+    role: str
+    digest: bytes
+    signature: bytes
+    voters: Annotated[tuple[int, ...], msgspec.Meta(min_length=1, max_length=MAX_SUMMED_VOTES)]
+
+
+def has_valid_sizes(vote: Vote | VoteSum) -> bool:
+    return len(vote.digest) == DIGEST_SIZE and len(vote.signature) <= VOTE_SIGNATURE_SIZE
 
 
 def encode_bitmap(mask: MemberMask) -> bytes:

@@ -2,6 +2,9 @@
 
 from functools import lru_cache
 
+import numpy as np
+from numpy.typing import NDArray
+
 from peermean.membership.roster import Roster
 
 
@@ -18,6 +21,19 @@ def list_children(roster: Roster, member: int, origin: int) -> list[int]:
         for other in roster.neighbors[member]
         if distances[other] > distances[member] and sort_parents(roster, other, origin)[0] == member
     ]
+
+
+@lru_cache(maxsize=16)
+def list_branch_roots(roster: Roster, origin: int) -> NDArray[np.intp]:
+    """Return each member's ancestor two edges from `origin`, or the member itself if it is no further."""
+    distances, neighbors = roster.get_distances(origin).astype(np.intp), roster.neighbor_array
+    members = np.arange(roster.member_count)
+    ranks = distances[neighbors] << 32 | neighbors ^ members[:, None]
+    parents = np.where(distances > 2, neighbors[members, ranks.argmin(axis=1)], members)
+    roots = parents
+    for _ in range(distances.max() - 3):
+        roots = parents[roots]
+    return roots
 
 
 @lru_cache(maxsize=64)

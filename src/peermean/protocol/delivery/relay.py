@@ -5,7 +5,7 @@ which members beyond them are down.
 
 A relay cannot forge a message: source and destination authenticate it with their pairwise key. Each hop
 probes the next, and routes its recent frames again if that is suspected. If a relay drops frames, the
-collector polls their sources.
+collector polls their sources. In a large alliance a relay adds up the votes; see `vote_combiner`.
 
 A relay cannot authenticate what it forwards, yet the next hop charges it to the relay's rate limit. So it
 drops other members' frames beyond a quota per hop, or a cheater could have any honest link throttled.
@@ -14,6 +14,7 @@ drops other members' frames beyond a quota per hop, or a cheater could have any 
 import hmac
 import itertools
 from collections import defaultdict, deque
+from collections.abc import Iterator
 
 import msgspec
 import numpy as np
@@ -25,6 +26,7 @@ from peermean.protocol.core.frames import Relayed, RouteUpdate, encode
 from peermean.protocol.core.host import DeferrableFrame, Host
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
+from peermean.protocol.delivery.vote_combiner import VoteCombiner
 from peermean.protocol.liveness.clock import Clock
 from peermean.protocol.liveness.failure_detector import FailureDetector
 
@@ -77,6 +79,7 @@ class Relay:
         self._members_without_key = iter(roster.members)
         self._refill_times: defaultdict[int, float] = defaultdict(float)
         """Per hop, the monotonic time at which its quota is whole again."""
+        self._combiner = VoteCombiner(roster, self._own_index, host, self.send)
 
     def send(self, instance_id: bytes, destination: int, body: bytes) -> None:
         authenticator = self._compute_authenticator(instance_id, self._own_index, destination, body)
@@ -159,17 +162,23 @@ class Relay:
             self._forward_frame(frame, excluded_hop)
 
     def _forward_frame(self, frame: Relayed, excluded_hop: int | None) -> None:
-        data = encode(frame)
         if frame.destination in self._route_reporters:
-            self._send_within_quota(frame.source, frame.destination, data)
+            if frame.source == self._own_index or not self._combiner.hold_vote(frame):
+                self._send_within_quota(frame.source, frame.destination, encode(frame))
             return
-        hop_counts = (self._roster.get_distances(frame.destination)[self._linked_members] + 1) // 2
-        for hop in self._linked_members[hop_counts.argsort(kind="stable")].tolist():
+        data = encode(frame)
+        for hop in self._iterate_hops(frame.destination):
             if hop != excluded_hop and self._is_usable(hop):
                 if self._send_within_quota(frame.source, hop, data) and len(data) <= MAX_RETAINED_FRAME_BYTES:
                     self._recent_frames.append(_SentFrame(self._clock.count_round_trips(), hop, data))
                 self._failure_detector.watch_peer(hop)
                 return
+
+    def _iterate_hops(self, destination: int) -> Iterator[int]:
+        if (hop := self._combiner.find_next_hop(destination)) is not None and hop in self._route_reporters:
+            yield hop
+        hop_counts = (self._roster.get_distances(destination)[self._linked_members] + 1) // 2
+        yield from self._linked_members[hop_counts.argsort(kind="stable")].tolist()
 
     def _send_within_quota(self, source: int, hop: int, data: bytes) -> bool:
         if source != self._own_index:
