@@ -33,7 +33,7 @@ def verify_report(shard: RegisterShard, report: Report) -> None:
     shard.check_holder(report.holder)
     if len(report.table_digests) > MAX_SESSIONS_PER_REPORT:
         raise ProtocolViolationError(f"a report has more than {MAX_SESSIONS_PER_REPORT} sessions")
-    if any(len(digest) != DIGEST_SIZE for pair in report.table_digests.items() for digest in pair):
+    if {*map(len, report.table_digests), *map(len, report.table_digests.values())} - {DIGEST_SIZE}:
         raise ProtocolViolationError(f"a report's session IDs and digests must have {DIGEST_SIZE} bytes")
     statement = compute_report_statement(shard, report.table_digests)
     if not shard.validator.verify_holder_signature(report.holder, statement, report.signature):

@@ -3,6 +3,7 @@
     hop  frame              from, to
     1-2  WitnessStore       holder, its witnesses and back     After the durable freeze.
     3    SnapshotReport     holder, 2 proposers                Twice as many after each timeout.
+         ReportRequest      standby proposer, holders          If both first proposers are silent.
     4    SnapshotOffer      proposer, 2 groups                 36 merged reports and 3 lane masks.
     5    SnapshotSignature  signers, proposer                  After the lists are durable.
 

@@ -30,13 +30,15 @@ class SnapshotSummary(msgspec.Struct, array_like=True, frozen=True):
     lane_mask_digests: tuple[bytes, ...]
 
 
-class SnapshotCertificate(msgspec.Struct, array_like=True, frozen=True):
+class SnapshotCertificate(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     """Its methods require that `verify_certificate` has accepted it."""
 
     shard_index: int
     snapshots: dict[bytes, SnapshotSummary]
     """By session ID."""
     signatures: bytes
+    reporter_bits: int = 0
+    """A bit per share index whose holder had reported by the end. It is unsigned, and affects only speed."""
 
     def list_rows(self, roster: Roster, session_id: bytes, held_shard_index: int) -> _Indexes:
         """Return the table rows with an input that is shared to `held_shard_index`, or whose mask is."""

@@ -19,7 +19,7 @@ from peermean.protocol.repair.component import RepairComponent
 from peermean.protocol.repair.exchange import FetchKey, Kind, Provider
 from peermean.protocol.services import Services
 from peermean.protocol.snapshot.certificates import SnapshotCertificate
-from peermean.protocol.snapshot.frames import SnapshotOffer, SnapshotReport, SnapshotSignature
+from peermean.protocol.snapshot.frames import ReportRequest, SnapshotOffer, SnapshotReport, SnapshotSignature
 from peermean.protocol.snapshot.lists import VersionLists
 from peermean.protocol.snapshot.proposer import Proposer
 from peermean.protocol.snapshot.report_batcher import ReportBatcher
@@ -30,6 +30,8 @@ from peermean.protocol.snapshot.tables import ClosedTables
 
 MAX_SESSIONS_PER_ROUND = 8 * MAX_SESSIONS_PER_REPORT
 """Per peer and shard, summed over its frames. The excess is dropped, and an honest peer repeats it."""
+PREFETCH_PRIORITY = 2**61
+"""After the jobs of every slot, so that the repair delays no delivery, proposal or vote."""
 
 
 class ShardRoles(NamedTuple):
@@ -89,6 +91,7 @@ class SnapshotComponent(Component):
 
     def get_frame_handlers(self) -> FrameHandlers:
         return {
+            ReportRequest: self._handle_report_request,
             SnapshotReport: self._handle_report,
             SnapshotOffer: self._handle_offer,
             SnapshotSignature: self._handle_signature,
@@ -117,25 +120,31 @@ class SnapshotComponent(Component):
         """Freeze and report. Call it only after a valid close, and again after each restart."""
         open_ids = sorted(self._sessions.keys() & session_ids)
         frozen_ids: set[bytes] = set()
-        for tables, _, proposer, _ in self.shards.values():
+        for tables, reporter, proposer, _ in self.shards.values():
             new_ids = [session_id for session_id in open_ids if session_id not in tables.resolvers]
             apply_writes(self.services.host, tables.holder.freeze_sessions(new_ids))
             for session_id in new_ids:
                 tables.add_session(session_id)
             proposer.merge_early_reports(new_ids)
             frozen_ids.update(new_ids)
+            if any(map(proposer.needs_certificate, new_ids)):
+                reporter.probe_first_proposers()
         if reported_ids := sorted(filter(self._needs_report, frozen_ids)):
             self._batcher.add_sessions(reported_ids)
 
     def handle_certificate(self, certificate: SnapshotCertificate) -> None:
         """Stop proposing for the sessions of a verified `certificate`, and repair their shares."""
+        new_ids = []
         for session_id in certificate.snapshots:
             certified_shards = self._certified_shards.get(session_id)
             if certified_shards is not None and certificate.shard_index not in certified_shards:
                 certified_shards.add(certificate.shard_index)
                 self._stop_proposals(session_id, certificate.shard_index)
-                for shard_index in self.shards:
-                    self._summands.prefetch_shares(session_id, certificate, shard_index)
+                new_ids.append(session_id)
+        if new_ids and self.shards:
+            self.services.job_queue.add_job(
+                PREFETCH_PRIORITY, partial(self._prefetch_shares, certificate, new_ids)
+            )
 
     def handle_manifest(
         self, session_id: bytes, certificates: Sequence[SnapshotCertificate], dropped_members: Collection[int]
@@ -180,6 +189,11 @@ class SnapshotComponent(Component):
             self._active_until_round_trips = self.services.clock.count_round_trips() + DOWN_ROUND_TRIPS
             self.services.clock.set_active(True)
 
+    def _prefetch_shares(self, certificate: SnapshotCertificate, session_ids: list[bytes]) -> None:
+        for session_id in filter(self._certified_shards.__contains__, session_ids):
+            for shard_index in self.shards:
+                self._summands.prefetch_shares(session_id, certificate, shard_index)
+
     def _request_witnesses(self, session_ids: list[bytes]) -> None:
         self._unwitnessed_ids.update(self._sessions.keys() & session_ids)
         self.handle_disk_check()
@@ -205,6 +219,10 @@ class SnapshotComponent(Component):
     def _notify_listeners(self, listeners: Sequence[Callable[..., None]], *arguments: object) -> None:
         for listener in listeners:
             listener(*arguments)
+
+    def _handle_report_request(self, peer: int, frame: ReportRequest) -> None:
+        if self._admit_frame(peer, frame.shard_index, 1):
+            self.shards[frame.shard_index].reporter.handle_request(peer)
 
     def _handle_report(self, peer: int, frame: SnapshotReport) -> None:
         if self._admit_frame(peer, frame.shard_index, len(frame.tagged.report.table_digests)):

@@ -19,6 +19,12 @@ class SnapshotReport(BaseFrame, tag=220, frozen=True):
     tagged: TaggedReport
 
 
+class ReportRequest(BaseFrame, tag=224, frozen=True):
+    """From a standby proposer, to which the first proposers are silent."""
+
+    shard_index: int
+
+
 class PackedReports(msgspec.Struct, array_like=True, frozen=True):
     """Most holders report the same tables, so an offer names each of those once."""
 

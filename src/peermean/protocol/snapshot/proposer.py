@@ -14,7 +14,7 @@ from peermean.protocol.delivery.receipts import Recipients
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.entry.certificates import SignatureCollector
 from peermean.protocol.entry.component import EntryComponent
-from peermean.protocol.register.reports import MAX_SESSIONS_PER_REPORT, TaggedReport, verify_report
+from peermean.protocol.register.reports import MAX_SESSIONS_PER_REPORT, TaggedReport
 from peermean.protocol.snapshot.certificates import (
     SnapshotCertificate,
     SnapshotSummary,
@@ -101,7 +101,6 @@ class Proposer:
             tag_sizes = [(len(self._tables.shard.members) + 1) // 2] * len(report.table_digests)
             if report.holder != peer or list(map(len, tags)) != tag_sizes:
                 raise ProtocolViolationError("a report must be its sender's, with a tag per session and row")
-            verify_report(self._tables.shard, report)
             self._tables.add_report(frame.tagged)
         for session_id in session_ids:
             self._reports[session_id].setdefault(peer, frame.tagged)
@@ -112,7 +111,12 @@ class Proposer:
             offer.collector.add_signature(peer, frame.signature)
             if signatures := offer.collector.certificate:
                 del self._offers[frame.statement]
-                self._on_certificate(SnapshotCertificate(frame.shard_index, offer.snapshots, signatures))
+                reports = (self._reports.get(session_id, ()) for session_id in offer.snapshots)
+                reporters = set(offer.collector.signatures).union(*reports)
+                bits = sum((holder in reporters) << index for index, holder in enumerate(self._shard.holders))
+                self._on_certificate(
+                    SnapshotCertificate(frame.shard_index, offer.snapshots, signatures, bits)
+                )
 
     def handle_round(self) -> None:
         for statement, offer in list(self._offers.items()):

@@ -1,18 +1,24 @@
-"""A holder's reports of its frozen tables, which go to more proposers after each timeout."""
+"""A holder's reports of its frozen tables, which go to more proposers after each timeout.
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+The *standby* proposers follow the first ones. They probe those at the freeze, and request the reports if
+none answers. So absent proposers cost one hop instead of a timeout, and present ones only a few probes.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
 
 from peermean.crypto.hashing import compute_digest
+from peermean.decoding import ProtocolViolationError
 from peermean.membership.roster import Roster
-from peermean.protocol.core.timeouts import VIEW_ROUND_TRIPS
+from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS, VIEW_ROUND_TRIPS
 from peermean.protocol.delivery.receipts import Recipients
 from peermean.protocol.entry.backoff import Backoff
+from peermean.protocol.liveness.failure_detector import PeerState
 from peermean.protocol.register.holder import Holder
 from peermean.protocol.register.reports import MAX_SESSIONS_PER_REPORT
 from peermean.protocol.services import Services
-from peermean.protocol.snapshot.frames import SnapshotReport
-from peermean.protocol.snapshot.report_batcher import SESSIONS_PER_ROUND_TRIP, create_snapshot_backoff
+from peermean.protocol.snapshot.frames import ReportRequest, SnapshotReport
+from peermean.protocol.snapshot.report_batcher import create_snapshot_backoff
 
 FIRST_PROPOSER_COUNT = 2
 """They work in parallel, so one that is dead, slow or cheating costs no time."""
@@ -39,6 +45,8 @@ class _ReportBatch:
     backoff: Backoff
     recipients: Recipients
     proposer_count: int = FIRST_PROPOSER_COUNT
+    standby_peers: set[int] = field(default_factory=set)
+    """Those whose request this batch has served."""
 
 
 class Reporter:
@@ -47,7 +55,10 @@ class Reporter:
         self._holder = holder
         self._shard_index = shard_index
         self._proposers = list_proposers(services.roster, shard_index)
+        self._standby_peers = self._proposers[FIRST_PROPOSER_COUNT : 2 * FIRST_PROPOSER_COUNT]
         self._batches: list[_ReportBatch] = []
+        self._request_round_trips: dict[int, float] = {}
+        """Per standby proposer, the clock's count at its latest request, which can precede a batch."""
 
     @property
     def is_active(self) -> bool:
@@ -64,6 +75,24 @@ class Reporter:
             self._batches.append(batch)
             self._send_report(batch)
             self._services.clock.set_active(True)
+        if session_ids:
+            # The witnesses have answered since the probes of the freeze.
+            self._request_reports(lambda state: state.probed_at_seconds is not None)
+
+    def probe_first_proposers(self) -> list[PeerState]:
+        """Return their states, or none unless this member is a standby proposer."""
+        services, peers = self._services, self._proposers[:FIRST_PROPOSER_COUNT]
+        if services.own_index not in self._standby_peers or not all(map(services.can_reach, peers)):
+            return []
+        return list(map(services.failure_detector.watch_peer, peers))
+
+    def handle_request(self, peer: int) -> None:
+        if peer not in self._standby_peers:
+            raise ProtocolViolationError(f"member {peer} requested reports but is no standby proposer")
+        self._request_round_trips[peer] = self._services.clock.count_round_trips()
+        for batch in self._batches:
+            if peer not in batch.standby_peers:
+                self._send_report(batch)
 
     def remove_session(self, session_id: bytes) -> None:
         for batch in self._batches:
@@ -72,26 +101,26 @@ class Reporter:
         self._batches = [batch for batch in self._batches if batch.session_ids]
 
     def handle_round(self) -> None:
+        if any(self._services.own_index not in batch.standby_peers for batch in self._batches):
+            self._request_reports(lambda state: state.is_suspected)
         for batch in self._batches:
-            if batch.backoff.consume_expiry() or self._are_first_proposers_silent(batch):
+            if batch.backoff.consume_expiry():
                 self._services.counters["snapshot_proposer_timeouts"] += 1
                 batch.proposer_count = min(2 * batch.proposer_count, len(self._proposers))
                 batch.recipients.schedule_copies(self._proposers[: batch.proposer_count])
             self._send_report(batch)
 
-    def _are_first_proposers_silent(self, batch: _ReportBatch) -> bool:
-        """A large batch has a long timeout, which is meant for proposers that are only busy."""
-        services = self._services
-        if batch.proposer_count > FIRST_PROPOSER_COUNT or len(batch.session_ids) < SESSIONS_PER_ROUND_TRIP:
-            return False
-        states = [
-            services.failure_detector.watch_peer(peer)
-            for peer in self._proposers[:FIRST_PROPOSER_COUNT]
-            if peer != services.own_index and services.can_reach(peer)
-        ]
-        return sum(state.is_suspected for state in states) == FIRST_PROPOSER_COUNT
+    def _request_reports(self, is_silent: Callable[[PeerState], bool]) -> None:
+        if (states := self.probe_first_proposers()) and all(map(is_silent, states)):
+            self._services.counters["snapshot_report_requests"] += 1
+            holders = self._services.roster.shard_assignment.shards[self._shard_index].share_indexes
+            self._services.multicast_frame(holders, ReportRequest(self._shard_index))
 
     def _send_report(self, batch: _ReportBatch) -> None:
+        earliest = self._services.clock.count_round_trips() - STALL_ROUND_TRIPS
+        standby_peers = {peer for peer, count in self._request_round_trips.items() if count > earliest}
+        batch.recipients.schedule_copies(standby_peers - batch.standby_peers)
+        batch.standby_peers |= standby_peers
         proposers = batch.recipients.take_due_peers()
         if proposers and (tagged := self._holder.build_report(batch.session_ids)):
             self._services.multicast_frame(proposers, SnapshotReport(self._shard_index, tagged))

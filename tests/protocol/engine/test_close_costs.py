@@ -1,0 +1,124 @@
+"""Joint closes and standby proposers: the frames that they save, and the checks of their senders."""
+
+import pytest
+from msgspec.structs import replace
+
+from peermean.protocol.core.frames import MAX_JOINT_CLOSE_COUNT, JointClose, encode
+from peermean.protocol.sessions.announcement import sign_close
+from peermean.protocol.snapshot.frames import ReportRequest
+from peermean.protocol.snapshot.reporter import list_proposers
+from peermean.testing.checked_network import CheckedNetwork
+from tests.protocol.engine.support import MEMBER, MEMBER_COUNT
+from tests.protocol.engine.test_close_delays import (
+    admit_sessions,
+    close_until_decided,
+    count_frames,
+    get_coordinator,
+)
+
+
+@pytest.fixture
+def network():
+    return CheckedNetwork(MEMBER_COUNT, seed=7, organizer_count=2)
+
+
+def list_closed_flags(network, member, session_ids):
+    registry = network.get_engine(member).lifecycle.registry
+    return [registry.get_record(bytes.fromhex(key)).signed_close is not None for key in session_ids]
+
+
+def sign_joint_close(network, signer, session_ids, **fields):
+    first_id, *further_ids = map(bytes.fromhex, session_ids)
+    close = JointClose(first_id, organizer=signer, further_ids=tuple(further_ids))
+    return sign_close(network.simulation.identities[signer], replace(close, **fields))
+
+
+def count_violations(network, sender, frame, member=MEMBER):
+    engine = network.get_engine(member)
+    engine.receive_frames(sender, [encode(frame)])
+    return engine.counters["protocol_violations"]
+
+
+@pytest.mark.parametrize(("session_count", "flood_count"), [(5, 1), (MAX_JOINT_CLOSE_COUNT + 2, 2)])
+def test_burst_of_closes_costs_one_flood_per_joint_close(network, session_count, flood_count):
+    session_ids, counts = admit_sessions(network, session_count), count_frames(network)
+    close_until_decided(network, session_ids)
+    assert counts["Close"] == 0
+    assert 0 < counts["JointClose"] <= flood_count * MEMBER_COUNT * (MEMBER_COUNT - 1)
+
+
+def test_close_is_held_only_while_its_organizer_has_another_open_session(network):
+    (first_id, last_id), counts = admit_sessions(network, 2), count_frames(network)
+    network.close_session(first_id)
+    assert counts["Close"] == 0
+    network.simulation.run_for(0.05)
+    assert list_closed_flags(network, MEMBER, [first_id, last_id]) == [True, False]
+    counts.clear()
+    network.close_session(last_id)
+    assert counts["Close"] > 0
+
+
+def test_held_close_spreads_after_a_restart_of_its_organizer(network):
+    first_id, _ = admit_sessions(network, 2)
+    network.close_session(first_id)
+    network.simulation.run_for(0.005)
+    assert list_closed_flags(network, MEMBER, [first_id]) == [False]
+    network.simulation.restart(0)
+    assert network.wait_for_result(first_id) == []
+
+
+def test_stored_joint_close_reaches_a_member_that_was_down(network):
+    session_ids, simulation = admit_sessions(network, 3), network.simulation
+    for member in network.members[5:]:
+        simulation.crash(member)
+    for session_id in session_ids:
+        network.close_session(session_id)
+    simulation.run_for(0.1)
+    simulation.crash(0)
+    for member in network.members[1:6]:
+        simulation.restart(member)
+    simulation.run_until(lambda: all(list_closed_flags(network, 5, session_ids)))
+
+
+def test_joint_close_closes_only_the_sessions_of_its_signer(network):
+    session_ids = [network.announce_session(organizer=index, topic=f"topic {index}") for index in (0, 1)]
+    network.simulation.run_for(5)
+    assert count_violations(network, 1, sign_joint_close(network, 1, session_ids)) == 0
+    network.simulation.run_for(0.05)
+    for member in network.members:
+        assert list_closed_flags(network, member, session_ids) == [False, True]
+
+
+@pytest.mark.parametrize(
+    ("signer", "fields"),
+    [(1, {"organizer": 0}), (0, {"is_cancellation": True}), (0, {"further_ids": (bytes(33),)})],
+)
+def test_invalid_joint_close_is_rejected(network, signer, fields):
+    session_ids = admit_sessions(network, 2)
+    assert count_violations(network, 0, sign_joint_close(network, signer, session_ids, **fields)) == 1
+    assert list_closed_flags(network, MEMBER, session_ids) == [False, False]
+
+
+def test_signature_of_a_joint_close_covers_each_session(network):
+    *session_ids, other_id = admit_sessions(network, 3)
+    close = replace(sign_joint_close(network, 0, session_ids), further_ids=(bytes.fromhex(other_id),))
+    assert count_violations(network, 0, close) == 1
+
+
+@pytest.mark.parametrize("paused_count", [0, 1, 2])
+def test_standby_proposers_replace_the_absent_first_ones_without_a_timeout(network, paused_count):
+    session_ids = admit_sessions(network)
+    pairs = (list_proposers(network.roster, index)[:2] for index in range(4))
+    for proposer in next(filter({0, get_coordinator(network)}.isdisjoint, pairs))[:paused_count]:
+        network.simulation.pause(proposer)
+    network.simulation.random.random = lambda: 1.0
+    network.simulation.run_for(0.2)
+    close_until_decided(network, session_ids)
+    assert network.count_events("snapshot_proposer_timeouts") == 0
+    assert (network.count_events("snapshot_report_requests") > 0) == (paused_count == 2)
+
+
+def test_only_a_standby_proposer_may_request_reports(network):
+    first, _, standby, *others = list_proposers(network.roster, 0)
+    assert count_violations(network, standby, ReportRequest(0), others[-1]) == 0
+    assert count_violations(network, first, ReportRequest(0), others[-1]) == 1
