@@ -26,6 +26,8 @@ class CostModel:
     step_seconds: float = 0.0
     frame_seconds: float = 10e-6
     byte_seconds: float = 1e-9
+    get_handler_seconds: Callable[[bytes], float] = lambda frame: 0.0
+    """What a received frame costs in addition."""
 
 
 @dataclass(frozen=True)

@@ -15,6 +15,7 @@ from typing import Protocol
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.node.runtime.batches import MAX_ENGINE_FRAME_SIZE
+from peermean.node.runtime.scheduler import compute_slice_seconds
 from peermean.protocol.core.job_guard import AbortHistory, JobGuard
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
@@ -204,10 +205,14 @@ class SimulatedNode:
         self._is_busy = False
         self._latest_host: SimulatedHost | None = None
         self._job_depth = 0
+        self._batch_event_count = 0
+        """On a `Machine`, as in a node's event loop, the waiting events and a slice of jobs alternate."""
+        self._batch_seconds = self._job_slice_seconds = 0.0
 
     def start(self) -> None:
         simulation = self._simulation
         self.is_paused, self._backlog, self._is_busy = False, [], False
+        self._batch_event_count = 0
         host = self.host = self._latest_host = SimulatedHost(simulation, self)
 
         def create_engine() -> None:
@@ -264,9 +269,11 @@ class SimulatedNode:
             or not (host.pending_events or self.engine.has_jobs())
         ):
             return None
-        action, received_frame = (
-            host.pending_events.popleft() if host.pending_events else (self.engine.run_job, None)
-        )
+        if not self._batch_event_count and (self._job_slice_seconds <= 0 or not self.engine.has_jobs()):
+            self._batch_event_count, self._batch_seconds = len(host.pending_events), 0.0
+        if is_event := self._batch_event_count > 0:
+            self._batch_event_count -= 1
+        action, received_frame = host.pending_events.popleft() if is_event else (self.engine.run_job, None)
         cost_seconds = costs.step_seconds + costs.measured_factor * _measure_processor_seconds(
             partial(self._run_job, host, action)
         )
@@ -274,10 +281,17 @@ class SimulatedNode:
         sent_frames, host.unsent_frames = host.unsent_frames, []
         for frame in filter(None, (received_frame, *(frame for _, frame in sent_frames))):
             cost_seconds += costs.frame_seconds + costs.byte_seconds * len(frame)
+        if received_frame:
+            cost_seconds += costs.get_handler_seconds(received_frame)
         cost_seconds *= self.machine.cost_factor
         if sent_frames:
             self._simulation.call_later(cost_seconds, partial(self._transmit_frames, host, sent_frames))
         self.processor_seconds += cost_seconds
+        if is_event:
+            self._batch_seconds += cost_seconds
+            self._job_slice_seconds = compute_slice_seconds(self._batch_seconds)
+        else:
+            self._job_slice_seconds -= cost_seconds
         return cost_seconds
 
     def _transmit_frames(self, host: SimulatedHost, frames: list[tuple[int, bytes]]) -> None:
