@@ -1,5 +1,7 @@
 """While most members have a backlog of requests, a close waits for it. A single member's delays nothing."""
 
+import pytest
+
 from peermean.protocol.chain.admission import OpenSessions
 from peermean.protocol.chain.inputs import BACKLOG_SECONDS
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
@@ -53,7 +55,8 @@ def test_requests_of_a_common_backlog_count_although_they_complete_after_the_clo
     assert len(counted) > MEMBER_COUNT / 2
 
 
-def test_endless_backlog_delays_a_close_by_one_call_at_most():
+@pytest.mark.parametrize("has_late_entries", [False, True])
+def test_endless_backlog_delays_only_a_close_with_late_entries_and_by_one_call_at_most(has_late_entries):
     simulation = Simulation(MEMBER_COUNT, seed=1)
     session = FreightSession(simulation)
     others = [FreightSession(simulation, number, submitters=()) for number in (1, 2)]
@@ -61,10 +64,12 @@ def test_endless_backlog_delays_a_close_by_one_call_at_most():
     for member in EVERYONE:
         submit_input(others[0], member)
         simulation.call_later(INPUT_CALL_SECONDS / 2, lambda member=member: submit_input(others[1], member))
+        load = simulation.nodes[member].engine.chain.pipeline.entry.submitter.load
+        load.has_recent_share = lambda session_id: has_late_entries
     simulation.run_for(BACKLOG_SECONDS + 0.5)
     counted, seconds = measure_close(session)
     assert counted == EVERYONE
-    assert INPUT_CALL_SECONDS < seconds < INPUT_CALL_SECONDS + 2
+    assert 0 < seconds - has_late_entries * INPUT_CALL_SECONDS < 2
 
 
 def test_backlogs_of_a_few_members_delay_no_close():

@@ -1,10 +1,13 @@
 """In an endless series of sessions, neither the entries nor the lane masks stop making progress."""
 
+import math
 from functools import partial
 
 import pytest
 
+from peermean.crypto.hashing import compute_digest
 from peermean.protocol.entry import frames
+from peermean.protocol.entry.load import MAX_PACING_SECONDS
 from peermean.protocol.register.attempts import WriteResult
 from peermean.testing.entry_network import EntryNetwork
 from tests.protocol.entry.support import OWNER, open_ready_session, record_type
@@ -77,20 +80,22 @@ def test_lane_masks_stop_yielding_to_entries_at_the_close_of_an_earlier_session(
     simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds=2)
 
 
-@pytest.mark.parametrize("is_frozen", [False, True])
-def test_lane_masks_yield_to_a_backlog_until_it_ends_or_their_session_freezes(is_frozen):
+@pytest.mark.parametrize("cause", ["end of the backlog", "close", "timeout"])
+def test_lane_masks_yield_to_a_backlog_until_it_ends_or_their_session_needs_them(cause):
     network = EntryNetwork(MEMBER_COUNT)
-    contexts = [network.get_component(member).context for member in range(MEMBER_COUNT)]
-    for context in contexts:
-        context.has_backlog = True
+    entries = [network.get_component(member) for member in range(MEMBER_COUNT)]
+    for entry in entries:
+        entry.context.has_backlog = True
+        entry.submitter.load.open_session(compute_digest("test session", 1), math.inf)
     session_id = network.open_session()
-    network.simulation.run_for(10)
+    network.simulation.run_for(MAX_PACING_SECONDS / 2)
     assert network.sum_counter("entry_dealt_lane_masks") == 0
-    if is_frozen:
-        freeze_session(network, session_id)
-    for context in contexts:
-        context.has_backlog = is_frozen
-    network.simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds=2)
+    for entry in entries:
+        entry.context.has_backlog = cause != "end of the backlog"
+        if cause == "close":
+            entry.submitter.load.end_pacing(session_id)
+    timeout_seconds = 2 + (cause == "timeout") * MAX_PACING_SECONDS / 2
+    network.simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds)
 
 
 def test_series_of_admissions_delays_the_lane_masks_of_no_shard_indefinitely():

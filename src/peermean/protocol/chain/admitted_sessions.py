@@ -4,6 +4,7 @@ A session's admission stays stored until the components have deleted its shares,
 leaves none behind.
 """
 
+import math
 from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
@@ -12,6 +13,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from peermean.protocol.chain.announcement_throttle import AnnouncementThrottle
 from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.parts import PartLoader
 from peermean.protocol.chain.pipeline import Pipeline, SessionManifest
@@ -47,6 +49,10 @@ DELETION_PRIORITY = 2**63
 """After the jobs of every slot."""
 MAX_SUMMING_SLOT_COUNT = 3
 SATURATION_SECONDS = 2 * MAX_LAG_SECONDS
+OVERDUE_SECONDS = 2 * MAX_LAG_SECONDS
+MAX_OVERDUE_SECONDS = 3 * INPUT_CALL_SECONDS
+MAX_OVERDUE_COUNT = 4
+"""With more closed sessions that have lacked a result for `OVERDUE_SECONDS`, the alliance is overloaded."""
 _ADMISSION_PREFIX = "admission/"
 
 
@@ -70,6 +76,7 @@ class SessionState:
     terms: SessionTerms | None = None
     min_wait_seconds: float = 0.0
     """From the close to the freeze, for the reports of pending requests to arrive."""
+    closed_at_seconds: float = math.inf
     manifest_slot_number: int | None = None
 
 
@@ -92,6 +99,7 @@ class AdmittedSessions:
         self._registry = registry
         self._pipeline = pipeline
         self._on_timeout = on_timeout
+        self._throttle = AnnouncementThrottle()
         self._cached_parts: dict[bytes, SessionPart] = {}
         """The least recently used comes first."""
         for key in self._host.list_keys(_ADMISSION_PREFIX):
@@ -160,14 +168,17 @@ class AdmittedSessions:
         """Freeze the sessions with a valid close, except for `migrating_ids`.
 
         Within its grace period, a session waits for the reports of pending requests, and while `is_awaited`.
-        With `has_backlog`, any session waits for as long as a call can last. That delays a shard only if over
-        28 of its indexes have a backlog, and then the summation would make the entries miss their closes.
+        With `has_backlog`, any session waits for its remaining entries, for as long as a call can last. That
+        delays a shard only if over 28 of its indexes have a backlog.
         """
+        submitter = self._pipeline.entry.submitter
         report_seconds = ANSWER_ROUND_TRIPS * self._services.clock.round_trip_seconds
         for session_id in self.list_sessions(SessionStage.OPEN):
             if eligibility.is_closed(self._registry.unfinished[session_id]):
                 self._registry.mark_closed(session_id)  # A clock that is set back must not reopen it.
                 self._apply_event(session_id, SessionEvent.CLOSE_VERIFIED)
+                self.states[session_id].closed_at_seconds = self._host.get_monotonic_seconds()
+                submitter.load.end_pacing(session_id)
                 if grace_seconds := self._get_grace_seconds(session_id):
                     self.states[session_id].min_wait_seconds = min(report_seconds, grace_seconds)
                     for delay_seconds in (self.states[session_id].min_wait_seconds, grace_seconds):
@@ -175,7 +186,7 @@ class AdmittedSessions:
         session_ids = []
         for session_id in self.list_sessions(SessionStage.CLOSING):
             wait_seconds = self.states[session_id].min_wait_seconds
-            if has_backlog:
+            if has_backlog and submitter.is_awaiting_entries(session_id):
                 wait_seconds = INPUT_CALL_SECONDS
             elif is_awaited(session_id):
                 wait_seconds = self._get_grace_seconds(session_id)
@@ -184,7 +195,7 @@ class AdmittedSessions:
         for session_id in session_ids:
             self._apply_event(session_id, SessionEvent.GRACE_ENDED)
             if not self._get_grace_seconds(session_id):  # Otherwise the holders may still await this member.
-                self._pipeline.entry.submitter.close_session(session_id)
+                submitter.close_session(session_id)
         if session_ids:
             self._pipeline.freeze_sessions(session_ids)
 
@@ -219,6 +230,23 @@ class AdmittedSessions:
             if self.get_stage_seconds(session_id) < SATURATION_SECONDS
         }
         return len(slot_numbers) >= MAX_SUMMING_SLOT_COUNT
+
+    def throttle_announcement(self) -> None:
+        """Raise UnavailableError if this member's next announcement is to wait."""
+        self._throttle.admit_announcement(self._host.get_monotonic_seconds(), self.is_overloaded())
+
+    def is_overloaded(self) -> bool:
+        """Return whether further sessions would make entries miss their closes, or results wait longer.
+
+        A closed session counts only for `MAX_OVERDUE_SECONDS`, so that stalled ones block no announcement.
+        """
+        now_seconds = self._host.get_monotonic_seconds()
+        overdue_count = sum(
+            OVERDUE_SECONDS < now_seconds - state.closed_at_seconds < MAX_OVERDUE_SECONDS
+            for session_id, state in self.states.items()
+            if session_id in self._registry.unfinished
+        )
+        return overdue_count > MAX_OVERDUE_COUNT or self._pipeline.entry.submitter.is_overloaded
 
     def mark_summed(self, session_id: bytes) -> None:
         self._apply_event(session_id, SessionEvent.TOTALS_COMPLETED)
@@ -276,6 +304,8 @@ class AdmittedSessions:
             record.early_submitter = self._services.roster.all_members[admission.requester].name
             self._registry.save_record(record)
         self._pipeline.open_session(session)
+        open_seconds = (spec.closes_at or math.inf) - self._host.get_unix_seconds()
+        self._pipeline.entry.submitter.load.open_session(session_id, open_seconds)
         state.session, state.terms = session, terms
         self._apply_event(session_id, SessionEvent.SOURCES_FETCHED)
 

@@ -34,7 +34,7 @@ from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.input_secrets import derive_input_secrets
 from peermean.protocol.core.step import Callback
-from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, INPUT_CALL_SECONDS
+from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, INPUT_CALL_SECONDS, MAX_LAG_SECONDS
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.register.attempts import WriteResult
@@ -109,6 +109,7 @@ class InputRequests(Component):
         self._may_count_lost_input = may_count_lost_input
         self.counted_versions = CountedVersions(services, registry, submissions)
         self._calls: dict[bytes, _Call] = {}
+        self._backlog_at_seconds = -math.inf
         self._automatic_failures: dict[bytes, tuple[float, WriteResult | None]] = {}
         """Per session, the monotonic time and the result of an automatic call that was undone."""
         self._requests: dict[bytes, _Request] = {}
@@ -120,15 +121,12 @@ class InputRequests(Component):
 
     @property
     def has_backlog(self) -> bool:
-        """Whether a manual request to any admitted session has been waiting for over `BACKLOG_SECONDS`.
+        """Whether a manual request has recently been waiting for over `BACKLOG_SECONDS`, or is being paced.
 
-        An organizer can keep its own session from being admitted, which must not delay the others' closes.
+        The other members' requests may take longer than this one's, so it outlasts the acknowledgement.
         """
-        limit_seconds = self._host.get_monotonic_seconds() - BACKLOG_SECONDS
-        return any(
-            call.requested_at_seconds < limit_seconds and self._find_session(session_id) is not None
-            for session_id, call in self._calls.items()
-        )
+        is_recent = self._host.get_monotonic_seconds() < self._backlog_at_seconds + MAX_LAG_SECONDS
+        return is_recent or self._has_late_request() or self._entry.submitter.load.is_pausing
 
     def start(self) -> None:
         """A manual call ends with its process. Nobody repeats an automatic one, so that starts again.
@@ -146,7 +144,9 @@ class InputRequests(Component):
                 self._apply_event(session_id, RequestEvent.REQUESTED)
 
     def handle_round(self) -> None:
-        self._entry.context.has_backlog = self.has_backlog
+        if has_late_request := self._has_late_request():
+            self._backlog_at_seconds = self._host.get_monotonic_seconds()
+        self._entry.context.has_backlog = has_late_request
         for session_id in list(self._requests):
             self.advance_request(session_id)
 
@@ -256,6 +256,14 @@ class InputRequests(Component):
     ) -> None:
         if session := self._find_session(session_id):
             self.counted_versions.retain_list(session, shard_index, sharings)
+
+    def _has_late_request(self) -> bool:
+        """An organizer can keep its own session from being admitted, which must not delay other closes."""
+        limit_seconds = self._host.get_monotonic_seconds() - BACKLOG_SECONDS
+        return any(
+            call.requested_at_seconds < limit_seconds and self._find_session(session_id) is not None
+            for session_id, call in self._calls.items()
+        )
 
     def _restart_timeout(self, session_id: bytes, rank: Rank) -> None:
         """An automatic call has none."""

@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass
 from functools import partial
+from itertools import starmap
 
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.core.timeouts import PROBE_INTERVAL_SECONDS
@@ -30,6 +31,7 @@ class _PeerState:
     queried_at_seconds: float = -math.inf
     confirmed_number: int = 0
     """The frames before the query with this number have arrived or are lost."""
+    confirmed_at_seconds: float = -math.inf
 
 
 class DeliveryTracker:
@@ -55,6 +57,10 @@ class DeliveryTracker:
             self._send_frame(peer, DeliveryQuery(state.queried_number))
         return False
 
+    def find_confirmation_time(self, peer: int, number: int) -> float:
+        """Like `poll_delivery`, but return the clock's time of the latest receipt, or else infinity."""
+        return self._peers[peer].confirmed_at_seconds if self.poll_delivery(peer, number) else math.inf
+
     def handle_query(self, peer: int, frame: DeliveryQuery) -> None:
         if peer not in self._unanswered_numbers:
             self._clock.call_when_durable(partial(self._send_receipt, peer))
@@ -63,7 +69,7 @@ class DeliveryTracker:
     def handle_receipt(self, peer: int, frame: DeliveryReceipt) -> None:
         state = self._peers[peer]
         if state.confirmed_number < frame.number <= state.queried_number:
-            state.confirmed_number = frame.number
+            state.confirmed_number, state.confirmed_at_seconds = frame.number, self._clock.get_seconds()
 
     def handle_link_loss(self, peer: int) -> None:
         if state := self._peers.get(peer):
@@ -71,6 +77,28 @@ class DeliveryTracker:
 
     def _send_receipt(self, peer: int) -> None:
         self._send_frame(peer, DeliveryReceipt(self._unanswered_numbers.pop(peer)))
+
+
+class QueueProbe:
+    """Measures how long `peers` take to handle the frames that were sent to them so far.
+
+    It follows the `peer_count`-th fastest, so fewer cheaters cannot shorten it.
+    """
+
+    def __init__(self, tracker: DeliveryTracker, clock: Clock, peers: Iterable[int], peer_count: int) -> None:
+        self._tracker = tracker
+        self._clock = clock
+        self._peer_count = peer_count
+        self._numbers = {peer: tracker.get_next_number(peer) for peer in peers}
+        self._started_at_seconds = clock.get_seconds()
+        self._ended_at_seconds = math.inf
+
+    def poll_delay_seconds(self) -> float:
+        """While too few have answered, return the time so far. A multiple of it is then never reached."""
+        if self._ended_at_seconds == math.inf:
+            times = sorted(starmap(self._tracker.find_confirmation_time, self._numbers.items()))
+            self._ended_at_seconds = times[self._peer_count - 1]
+        return max(min(self._ended_at_seconds, self._clock.get_seconds()) - self._started_at_seconds, 0.0)
 
 
 class Recipients:
@@ -83,6 +111,10 @@ class Recipients:
         self._scheduled_peers: set[int] = set()
         self._copy_numbers: dict[int, int] = {}
         """Per peer, the number that confirms its latest copy."""
+
+    @property
+    def has_scheduled_peers(self) -> bool:
+        return bool(self._scheduled_peers)
 
     def schedule_copies(self, peers: Iterable[int]) -> None:
         self._scheduled_peers.update(peers)

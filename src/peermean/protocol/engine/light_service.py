@@ -14,6 +14,7 @@ from peermean.protocol.components.component import Component, FrameHandler
 from peermean.protocol.core.frames import BaseFrame, Probe, ProbeReply
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
 from peermean.protocol.delivery.fragments import Fragment, Reassembler
+from peermean.protocol.delivery.receipts import DeliveryQuery
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.prekey_directory import PrekeyQuery
 
@@ -35,7 +36,7 @@ _decoder: msgspec.msgpack.Decoder[BaseFrame] = msgspec.msgpack.Decoder(
     reduce(
         operator.or_,
         _ENTRY_FRAME_TYPES,
-        Fragment | Probe | PrekeyQuery | AdmissionRequest | CountedVersionQuery,
+        Fragment | Probe | DeliveryQuery | PrekeyQuery | AdmissionRequest | CountedVersionQuery,
     )
 )
 
@@ -51,6 +52,7 @@ class LightService(Component):
             **{frame_type: entry_handlers[frame_type] for frame_type in _ENTRY_FRAME_TYPES},
             **chain.admission_requests.get_frame_handlers(),
             CountedVersionQuery: chain.inputs.counted_versions.handle_query,
+            DeliveryQuery: self.services.delivery_tracker.handle_query,
             PrekeyQuery: self._handle_prekey_query,
             Probe: self._handle_probe,
         }

@@ -1,5 +1,7 @@
 """The timer of a repeated request."""
 
+import math
+
 from peermean.protocol.liveness.clock import Clock
 
 GROWTH_FACTOR = 1.5
@@ -15,16 +17,21 @@ class Backoff:
         self._interval = round_trip_count
         self._started_at = clock.count_round_trips()
         self._due_at = self._started_at + round_trip_count
+        self._expired_at_seconds = math.inf
 
     @property
     def elapsed_round_trips(self) -> float:
         return self._clock.count_round_trips() - self._started_at
 
-    def consume_expiry(self) -> bool:
-        """Return whether the interval has passed, and if so start the next one."""
+    def consume_expiry(self, load_seconds: float = 0.0) -> bool:
+        """Return whether the interval and then `load_seconds` have passed, and if so start the next one."""
         now = self._clock.count_round_trips()
         if now < self._due_at:
             return False
+        self._expired_at_seconds = min(self._expired_at_seconds, self._clock.get_seconds())
+        if self._clock.get_seconds() < self._expired_at_seconds + load_seconds:
+            return False
+        self._expired_at_seconds = math.inf
         self._interval = min(GROWTH_FACTOR * self._interval, self._max_interval)
         self._due_at = now + self._interval
         return True

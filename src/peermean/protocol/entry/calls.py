@@ -73,6 +73,10 @@ class CallQueue:
     def __init__(self) -> None:
         self._queues: dict[bytes, list[Call]] = {}
 
+    @property
+    def has_calls(self) -> bool:
+        return bool(self._queues)
+
     def add_call(self, call: Call) -> None:
         if len(self.list_calls(call.session_id)) == MAX_CALLS_PER_SESSION:
             raise LimitExceededError(f"{MAX_CALLS_PER_SESSION} requests for this session are still pending")
@@ -87,6 +91,9 @@ class CallQueue:
         if not queue:
             del self._queues[call.session_id]
         return True
+
+    def count_unstalled_sessions(self) -> int:
+        return sum(not queue[0].partition_number for queue in self._queues.values())
 
     def has_other_sessions(self, session_id: bytes) -> bool:
         return len(self._queues) > (session_id in self._queues)

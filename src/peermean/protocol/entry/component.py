@@ -1,11 +1,12 @@
 """All roles of one member in the entry protocol, as one component of its engine."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from operator import attrgetter
 from typing import Any
 
 from peermean.crypto.circuit import Witness
+from peermean.crypto.sharing.commitment import Role
 from peermean.protocol.components.component import Component, FrameHandler, FrameHandlers
 from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.entry import frames
@@ -14,6 +15,7 @@ from peermean.protocol.entry.context import EntryContext
 from peermean.protocol.entry.distribution import Distributions
 from peermean.protocol.entry.early_shares import EarlyShares
 from peermean.protocol.entry.guard import RequestGuard
+from peermean.protocol.entry.header import SharingId
 from peermean.protocol.entry.holder import ShareHolder
 from peermean.protocol.entry.issuer import Issuer
 from peermean.protocol.entry.lane_masks import LaneMasks
@@ -53,13 +55,16 @@ class EntryComponent(Component):
         self.shares = self.holder.shares
         self.offset_server = OffsetServer(context)
         self.verifier = self.verifier_class(context, self.offset_server)
-        self.lane_masks = self.lane_masks_class(context, self.distributions, self.registers.is_frozen)
+        self.lane_masks = self.lane_masks_class(
+            context, self.distributions, self.registers.is_frozen, self.submitter.load
+        )
         self.floors.listeners += [
             self.registers.raise_floor,
             self.shares.delete_versions,
             self.offset_server.store.delete_versions,
             self.issuer.raise_floor,
         ]
+        self.holder.share_listeners.append(self._record_share)
         self._missed_slot_number = -1
         """The last slot that was decided before this process saw one being proposed."""
         self._has_observed_slot = False
@@ -223,6 +228,10 @@ class EntryComponent(Component):
             or detector.is_state_lost(slot_number)
         ):
             self.reader.read_register(session.session_id)
+
+    def _record_share(self, sharing_id: SharingId, session_ids: Sequence[bytes]) -> None:
+        if sharing_id.role in (Role.INPUT, Role.MASK):
+            self.submitter.load.record_share(session_ids)
 
     def _handle_key_offer(self, peer: int, offer: frames.KeyOffer) -> None:
         self.channel.handle_key_offer(peer, offer)

@@ -26,7 +26,6 @@ MAX_BATCH_LENGTH = 2**18
 """The elements of a header with several sessions. A dealer then holds 13 MB of offsets."""
 MAX_CACHED_LENGTH = 2 * MAX_BATCH_LENGTH
 MAX_CACHED_BATCH_COUNT = 128
-MIN_SLOW_TIME_SHARE = 0.5
 CONCURRENT_SHARING_COUNT = 5
 """Timeouts allow for a dealer that uploads this many sharings at once."""
 
@@ -66,12 +65,8 @@ class EntryContext:
         """When this member last was the owner or the issuer of a burst or a long sharing."""
         self.has_backlog = False
         """Whether this member's requests take so long that they may miss their closes."""
-        self.has_slow_uplink = False
-        """Whether its latest long sharing took about as long as on the slowest supported uplink."""
         self.upload_time_share = 1.0
         """The time of this member's latest sharing, relative to the slowest supported uplink. At most 1."""
-        self._evidence_sent_at_seconds = 0.0
-        """The clock's time by which this member's proofs and offsets have left its uplink."""
         self._aligned_lengths: dict[bytes, int] = {}
         self._batches: dict[tuple[tuple[bytes, ...], bool], BatchCircuit] = {}
         """By the arguments of `get_batch`. The least recently used comes first."""
@@ -187,29 +182,6 @@ class EntryContext:
 
     def record_long_entry(self) -> None:
         self.long_entry_at_seconds = self.services.clock.get_seconds()
-
-    def record_upload_time(self, scope: Scope, time_share: float) -> None:
-        """`time_share` is a sharing's time to its read quorum, relative to the slowest supported uplink."""
-        self.upload_time_share = min(time_share, 1.0)
-        if is_long_upload(scope):
-            self.has_slow_uplink = time_share > MIN_SLOW_TIME_SHARE
-
-    def record_evidence_bytes(self, byte_count: int) -> None:
-        start_seconds = max(self._evidence_sent_at_seconds, self.services.clock.get_seconds())
-        self._evidence_sent_at_seconds = start_seconds + self.upload_time_share * estimate_upload_seconds(
-            byte_count
-        )
-
-    def end_evidence_upload(self) -> None:
-        """Note that verifiers have answered. On a fast uplink, the estimates would otherwise accumulate."""
-        self._evidence_sent_at_seconds = min(
-            self._evidence_sent_at_seconds, self.services.clock.get_seconds()
-        )
-
-    def count_round_trips_since_evidence(self) -> float:
-        """Return a negative number while this member's proofs and offsets may still be uploading."""
-        clock = self.services.clock
-        return (clock.get_seconds() - self._evidence_sent_at_seconds) / clock.round_trip_seconds
 
     def generate_seed(self) -> bytes:
         return self.services.host.generate_random_bytes(DIGEST_SIZE)

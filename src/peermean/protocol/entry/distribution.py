@@ -14,7 +14,13 @@ from peermean.crypto.sharing.parameters import GROUP_THRESHOLD, READ_QUORUM, SHA
 from peermean.crypto.sharing.receipts import RECEIPT_SIZE, extract_tag
 from peermean.crypto.sharing.verifier import Evidence
 from peermean.decoding import ProtocolViolationError
-from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, INPUT_CALL_SECONDS, MIN_ROUND_TRIP_SECONDS
+from peermean.protocol.core.timeouts import (
+    DOWN_ROUND_TRIPS,
+    IDLE_ROUND_SECONDS,
+    INPUT_CALL_SECONDS,
+    MIN_ROUND_TRIP_SECONDS,
+    PROBE_INTERVAL_SECONDS,
+)
 from peermean.protocol.entry.context import CONCURRENT_SHARING_COUNT, EntryContext, estimate_upload_seconds
 from peermean.protocol.entry.frames import Cause, Certify, EvidenceRequest, Receipt, Rejection, Share
 from peermean.protocol.entry.header import Header, SharingId
@@ -23,6 +29,7 @@ MAX_OFFSET_BYTES_PER_FRAME = 8 * 2**20
 """In a `Certify`. The verifier requests the other offsets."""
 MIN_RECEIPT_WAIT_SECONDS = MIN_ROUND_TRIP_SECONDS / 4
 """After the 36th receipt, a dealer waits as long again. Each further one saves an offset per verifier."""
+MAX_RECEIPT_WAIT_COUNT = 4
 MAX_LOAD_SECONDS = INPUT_CALL_SECONDS / 10
 """The most that slow receipts add to a wait, besides the upload. An outage may have delayed them."""
 
@@ -69,6 +76,8 @@ class Distribution:
         self._verifiers: dict[int, _VerifierState] = {}
         self.started_at_seconds = context.services.clock.get_seconds()
         self._started_at_monotonic_seconds = context.services.host.get_monotonic_seconds()
+        self._probes_at_seconds = self.started_at_seconds + IDLE_ROUND_SECONDS
+        """When the holders without a receipt are next asked about losses that only they have seen."""
 
     def send_frames(self, verifiers: Iterable[int] = ()) -> None:
         """Send what is due, and a `Certify` to `verifiers`. They request whatever they still lack."""
@@ -76,9 +85,8 @@ class Distribution:
         for verifier in verifiers:
             self._verifiers.setdefault(verifier, _VerifierState()).loss_count = None
         needs_receipts = not (self.is_complete and self._verifiers)
-        is_overdue = needs_receipts and (
-            clock.get_seconds() - self.started_at_seconds > DOWN_ROUND_TRIPS * clock.round_trip_seconds
-        )
+        if is_overdue := needs_receipts and clock.get_seconds() >= self._probes_at_seconds:
+            self._probes_at_seconds = clock.get_seconds() + PROBE_INTERVAL_SECONDS
         for holder, indexes in self.shard.share_indexes.items():
             if indexes[0] in self.receipts:
                 continue
@@ -130,11 +138,26 @@ class Distribution:
         with_stalls = self._context.services.host.get_monotonic_seconds() - self._started_at_monotonic_seconds
         self.quorum_seconds = max(seconds, min(with_stalls, MAX_LOAD_SECONDS))
         upload_seconds = estimate_upload_seconds(SHARE_COUNT * self._offset_bytes)
-        self._context.record_upload_time(self.header.scope, seconds / upload_seconds)
+        self._context.upload_time_share = min(seconds / upload_seconds, 1.0)
         if self._awaited_holders:
             max_seconds = MAX_LOAD_SECONDS + CONCURRENT_SHARING_COUNT * upload_seconds
             wait_seconds = min(max(seconds, MIN_RECEIPT_WAIT_SECONDS), max_seconds)
-            clock.call_later(wait_seconds, self._extend_receipt_wait)
+            self._await_receipts(wait_seconds, MAX_RECEIPT_WAIT_COUNT)
+
+    def _await_receipts(self, wait_seconds: float, wait_count: int) -> None:
+        """Wait half of `wait_seconds` at a time: twice, and then for as long as further receipts arrive."""
+        receipt_count = len(self.receipts)
+
+        def handle_timeout() -> None:
+            is_first = wait_count == MAX_RECEIPT_WAIT_COUNT
+            if self.is_complete:
+                return
+            if wait_count > 1 and (is_first or len(self.receipts) > receipt_count):
+                self._await_receipts(wait_seconds, wait_count - 1)
+            else:
+                self._extend_receipt_wait()
+
+        self._context.services.clock.call_later(wait_seconds / 2, handle_timeout)
 
     def _extend_receipt_wait(self) -> None:
         """If the missing offsets are large, wait as long as their upload to the verifiers would take."""
@@ -179,9 +202,6 @@ class Distribution:
             b"" if state.has_proof else self.proof,
             tuple(dict.fromkeys(prekeys[index].bundle for index in offsets if index in prekeys)),
         )
-        if not state.has_proof and not state.request_count:  # A cheater's requests must delay no timeout.
-            offset_count = sum(bool(offset.parts) for offset in offsets.values())
-            self._context.record_evidence_bytes(len(frame.proof) + offset_count * self._offset_bytes)
         state.sent_indexes.update(offsets)
         state.requested_indexes, state.has_proof = set(), True
         state.loss_count = self._context.channel.loss_counts[verifier]

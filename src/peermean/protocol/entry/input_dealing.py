@@ -35,7 +35,7 @@ class InputDealing:
         self._context = context
         self._distributions = distributions
         self._on_receipts = on_receipts
-        self._awaited_since_round_trips = math.inf
+        self._awaited_since_seconds = math.inf
         """When the first request of the issuer's current step left."""
         context.probes.probe_holders(context.get_shard(scope, Role.INPUT), sum(scope.aligned_lengths))
 
@@ -44,8 +44,7 @@ class InputDealing:
         services, issuer = self._context.services, self.scope.issuer
         if self.distribution is None:
             if self._context.has_prekeys(self.scope, Role.INPUT):
-                now = services.clock.count_round_trips()
-                self._awaited_since_round_trips = min(self._awaited_since_round_trips, now)
+                self._awaited_since_seconds = min(self._awaited_since_seconds, services.clock.get_seconds())
                 self._context.channel.offer_key(issuer)
                 services.send_frame(issuer, MaskRequest(self.request_id, self.scope))
             return
@@ -77,14 +76,13 @@ class InputDealing:
     def begin_certification(self, suspects_issuer: bool = False) -> None:
         if distribution := self.distribution:
             self.certification = Certification(self._context, distribution, suspects_issuer)
-            self._awaited_since_round_trips = self._context.services.clock.count_round_trips()
+            self._awaited_since_seconds = self._context.services.clock.get_seconds()
 
-    def count_awaited_round_trips(self) -> float:
+    def get_awaited_seconds(self) -> float:
         """Return for how long the issuer may have been the only cause of the wait for its current step."""
         if self.certification and self.certification.awaits_other_verifiers:
             return 0.0
-        elapsed = self._context.services.clock.count_round_trips() - self._awaited_since_round_trips
-        return min(elapsed, self._context.count_round_trips_since_evidence())
+        return self._context.services.clock.get_seconds() - self._awaited_since_seconds
 
     def release_secrets(self) -> None:
         self._context.services.send_frame(self.scope.issuer, MaskRelease(self.request_id))

@@ -1,36 +1,36 @@
-"""How long an owner waits for its issuer, in round trips.
+"""How long an owner waits for its issuer, in seconds.
 
-The issuer has the same work as the owner, so the owner's own sharing measures the load and the uplinks. An
-issuer that is slower than that costs one attempt, and the next one gets `GROWTH_FACTOR` times as long.
+The issuer has the same work as the owner, so the owner's own sharing and the queues at its verifiers measure
+the load and the uplinks. An issuer that is slower than that costs one attempt, and the next one gets
+`GROWTH_FACTOR` times as long besides.
 """
 
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.parameters import READ_QUORUM
 from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, INPUT_CALL_SECONDS
 from peermean.protocol.entry.context import CONCURRENT_SHARING_COUNT, EntryContext
-from peermean.protocol.entry.header import Scope
 from peermean.protocol.entry.input_dealing import InputDealing
 
 ISSUER_ROUND_TRIPS = DOWN_ROUND_TRIPS + 1
 """For the offer, and again for the certificate. It allows for one repeated request."""
 GROWTH_FACTOR = 3
+LOAD_FACTOR = 3
+"""The issuer's challenge, shares and evidence each wait in a queue."""
 SILENCE_FACTOR = 2
 """Times the owner's own sharing. An issuer that is a holder may have a longer queue than most."""
 MAX_BASE_SECONDS = INPUT_CALL_SECONDS / 5
 """With long round trips, each call would otherwise end before its issuer is replaced."""
 
 
-def compute_issuer_timeout(
-    context: EntryContext, scope: Scope, quorum_seconds: float, failed_issuer_count: int
-) -> float:
-    """`quorum_seconds` is the time that the owner's sharing took, or 0 before the offer."""
+def compute_issuer_timeout(context: EntryContext, dealing: InputDealing, failed_issuer_count: int) -> float:
     round_trip_seconds = context.services.clock.round_trip_seconds
-    max_upload = context.estimate_upload_round_trips(sum(scope.aligned_lengths))
+    max_upload = context.estimate_upload_round_trips(sum(dealing.scope.aligned_lengths)) * round_trip_seconds
     # A long sharing takes longer to deal, and its dealer waits longer for late receipts.
-    base = min(ISSUER_ROUND_TRIPS + min(max_upload, DOWN_ROUND_TRIPS), MAX_BASE_SECONDS / round_trip_seconds)
-    own = quorum_seconds / round_trip_seconds
-    timeout: float = base + max(own, CONCURRENT_SHARING_COUNT * min(own, max_upload))
-    return timeout * float(GROWTH_FACTOR**failed_issuer_count)
+    base = ISSUER_ROUND_TRIPS * round_trip_seconds + min(max_upload, DOWN_ROUND_TRIPS * round_trip_seconds)
+    own = dealing.distribution.quorum_seconds if dealing.distribution else 0.0
+    queue = dealing.certification.measure_queue_seconds() if dealing.certification else 0.0
+    load = max(LOAD_FACTOR * max(own, queue), CONCURRENT_SHARING_COUNT * min(own, max_upload))
+    return min(base, MAX_BASE_SECONDS) * float(GROWTH_FACTOR**failed_issuer_count) + load
 
 
 def has_issuer_stopped(context: EntryContext, dealing: InputDealing, failed_issuer_count: int) -> bool:
@@ -46,6 +46,6 @@ def has_issuer_stopped(context: EntryContext, dealing: InputDealing, failed_issu
     if not state.is_down or len(distribution.receipts) < READ_QUORUM:
         return False
     base_seconds = min(ISSUER_ROUND_TRIPS * clock.round_trip_seconds, MAX_BASE_SECONDS)
-    timeout_seconds = base_seconds + SILENCE_FACTOR * distribution.quorum_seconds
-    timeout_seconds *= float(GROWTH_FACTOR**failed_issuer_count)
+    base_seconds *= float(GROWTH_FACTOR**failed_issuer_count)
+    timeout_seconds = max(base_seconds, SILENCE_FACTOR * distribution.quorum_seconds)
     return clock.get_seconds() - state.heard_at_seconds > timeout_seconds

@@ -31,10 +31,13 @@ from peermean.protocol.entry.expected_summands import select_lane_masks
 from peermean.protocol.entry.frames import MAX_IDS_PER_FRAME, LaneMaskNotice, LaneMaskQuery, Signature
 from peermean.protocol.entry.header import LaneMask, Scope, verify_lane_mask_certificate
 from peermean.protocol.entry.lane_dealing import LaneDealing
+from peermean.protocol.entry.load import EntryLoad
 from peermean.protocol.entry.store import SharingStore
 
 TURN_ROUND_TRIPS = STALL_ROUND_TRIPS
 """Between the starts of two further dealers."""
+LOAD_FACTOR = 3
+"""A dealer that replaces no absent one also waits for this multiple of the time of its own latest entry."""
 QUERIED_HOLDER_COUNT = 2
 MAX_YIELD_SECONDS = 3 * INPUT_CALL_SECONDS
 """In all, until this holder has every lane mask. It allows for a call and its retries."""
@@ -59,7 +62,11 @@ class LaneMasks:
     dealing_class = LaneDealing
 
     def __init__(
-        self, context: EntryContext, distributions: Distributions, is_frozen: Callable[[bytes], bool]
+        self,
+        context: EntryContext,
+        distributions: Distributions,
+        is_frozen: Callable[[bytes], bool],
+        load: EntryLoad,
     ) -> None:
         services, assignment = context.services, context.roster.shard_assignment
         self.listeners: list[Callable[[bytes, int], None]] = []
@@ -68,6 +75,7 @@ class LaneMasks:
         self._services = services
         self._distributions = distributions
         self._is_frozen = is_frozen
+        self._load = load
         self._store = SharingStore(services.host, "lane-masks", LaneMask, bool)
         self._masks: defaultdict[tuple[bytes, int], dict[int, LaneMask]] = defaultdict(dict)
         """By session and shard, and then by dealer."""
@@ -187,7 +195,7 @@ class LaneMasks:
 
     def _begin_dealings(self) -> None:
         """Serve the shard with the oldest session first. An endless series of admissions holds no backlog."""
-        if self._yields_to_entries():
+        if not any(state.incomplete_sessions for state in self._shards.values()) or self._yields_to_entries():
             return
         clock, limit = self._services.clock, math.inf
         if self._debouncer.is_holding:
@@ -241,22 +249,28 @@ class LaneMasks:
         }
         if max(waits.values()) < 0:
             return []
-        is_anybody_dealing = not all(watch_peer(dealer).is_down for dealer in dealers[:LANE_MASK_COUNT])
+        down_count = sum(watch_peer(dealer).is_down for dealer in dealers[:LANE_MASK_COUNT])
+        is_anybody_dealing = down_count < LANE_MASK_COUNT
+        load_seconds = LOAD_FACTOR * self._load.queue_seconds if turn > down_count else 0.0
+        load = load_seconds / self._services.clock.round_trip_seconds
         max_upload = is_anybody_dealing * len(self._shards) * self._estimate_upload_round_trips(waits)
         return [
             key
             for key, wait in waits.items()
-            if wait >= turn * min(max_upload, 2 * state.first_mask_round_trips.get(key, max_upload))
+            if wait
+            >= load
+            + turn
+            * min(max_upload, max(len(self._shards), 2) * state.first_mask_round_trips.get(key, max_upload))
         ]
 
     def _yields_to_entries(self) -> bool:
-        """Return whether entries have a backlog, or need an uplink that the lane masks would occupy for long.
+        """Return whether the lane masks are paced, or would occupy for long an uplink that entries need.
 
         They would make its calls time out, and then each retry. Only the close needs them. Any session's
         close ends the wait, because in a series the entries never end, and the other closes follow.
         """
         session_ids = {key for state in self._shards.values() for key in state.incomplete_sessions}
-        if self._context.has_backlog and not any(map(self._is_frozen, session_ids)):
+        if (self._context.has_backlog or self._load.is_pausing) and self._load.may_wait(session_ids):
             return True
         idle_seconds = self._services.clock.get_seconds() - self._context.long_entry_at_seconds
         if idle_seconds > IDLE_ROUND_SECONDS or self._yielded_seconds > MAX_YIELD_SECONDS:
@@ -282,11 +296,14 @@ class LaneMasks:
                     state.incomplete_sessions[session_id] += elapsed
 
     def _is_uploading(self) -> bool:
-        """Return whether a long dealing may still fill the uplink. Its evidence would wait behind another."""
+        """Return whether a long dealing may still fill the uplink. Its evidence would wait behind another.
+
+        The estimate counts twice, because other frames share the uplink.
+        """
         for dealing in filter(None, (state.dealing for state in self._shards.values())):
             upload_round_trips = self._estimate_upload_round_trips(dealing.header.scope.session_ids)
             is_long = upload_round_trips > TURN_ROUND_TRIPS
-            if is_long and dealing.backoff.elapsed_round_trips < upload_round_trips + TURN_ROUND_TRIPS:
+            if is_long and dealing.backoff.elapsed_round_trips < 2 * upload_round_trips + TURN_ROUND_TRIPS:
                 return True
         return False
 

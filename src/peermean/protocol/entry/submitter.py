@@ -8,8 +8,11 @@ One session without a quorum must block no other. So a stalled batch is halved u
 and a stalled dealing yields its mask to a waiting call, at intervals that double. Under overload, a batch
 that keeps losing its oldest call is retried without its older half.
 
-A long dealing can take more than one call. So it is *suspended* at its call's end: it continues for a while,
-but its certificate is stored only once a repeat of the request resumes it. Any other dealing ends it.
+An owner has one dealing at a time, unless that has stalled, and `load` paces them. So a backlog forms larger
+batches, and no further entries.
+
+A long dealing can take more than one call. So it is *suspended* at the end of any of its calls: it continues
+for a while, but its certificate is stored only once repeats of all those requests have resumed it.
 """
 
 import itertools
@@ -21,15 +24,19 @@ from peermean.decoding import ProtocolViolationError
 from peermean.errors import ConflictError, LimitExceededError
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.timeouts import (
+    IDLE_ROUND_SECONDS,
     INPUT_CALL_SECONDS,
+    OUTAGE_SECONDS,
     REPORT_ROUND_TRIPS,
     REQUEST_ROUND_TRIPS,
     STALL_ROUND_TRIPS,
     VIEW_ROUND_TRIPS,
 )
+from peermean.protocol.delivery.receipts import Recipients
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.entry.calls import Call, CallQueue, is_burst, shed_oldest_calls
+from peermean.protocol.entry.certification import LOAD_FACTOR
 from peermean.protocol.entry.context import (
     CONCURRENT_SHARING_COUNT,
     MAX_BATCH_LENGTH,
@@ -37,7 +44,7 @@ from peermean.protocol.entry.context import (
     is_long_upload,
 )
 from peermean.protocol.entry.debouncer import Debouncer
-from peermean.protocol.entry.distribution import Distributions
+from peermean.protocol.entry.distribution import MAX_LOAD_SECONDS, Distributions
 from peermean.protocol.entry.floor_rounds import FloorRounds
 from peermean.protocol.entry.frames import Cause
 from peermean.protocol.entry.header import create_register_shard
@@ -45,6 +52,7 @@ from peermean.protocol.entry.input_dealing import InputDealing, is_offer_valid
 from peermean.protocol.entry.issuer import MAX_MASKS_PER_OWNER
 from peermean.protocol.entry.issuer_order import IssuerOrder
 from peermean.protocol.entry.issuer_timeouts import compute_issuer_timeout, has_issuer_stopped
+from peermean.protocol.entry.load import EntryLoad
 from peermean.protocol.entry.register_reader import RegisterReader
 from peermean.protocol.entry.store import apply_writes
 from peermean.protocol.register.attempts import Attempt, Stage, WriteResult
@@ -53,6 +61,8 @@ from peermean.protocol.register.writer import InputState, Writer, WriterEffects
 
 MAX_SUSPENSION_SECONDS = INPUT_CALL_SECONDS / 2
 """For the client to send its file again, and for the node to read it."""
+MAX_BLOCKING_SECONDS = 2 * IDLE_ROUND_SECONDS
+"""A suspension ends after this time if live calls wait for it."""
 _CAUSE_RESULTS = {Cause.INVALID: WriteResult.UNAVAILABLE, Cause.OVER_BUDGET: WriteResult.OVER_BUDGET}
 
 
@@ -61,14 +71,23 @@ class _Operation:
     attempt: Attempt
     backoff: Backoff
     """It restarts with each stage."""
+    started_at_seconds: float
+    """Monotonic."""
     dealing: InputDealing | None = None
     """None for a withdrawal, and from the certificate on."""
     is_durable: bool = False
     """Whether the writes of the current stage are durable, so that its requests may leave."""
     refusing_holders: set[int] = field(default_factory=set)
     """Those whose latest answer in the first phase was no promise."""
-    ended_call: Call | None = None
-    """Set while the dealing is suspended."""
+    promising_holders: set[int] = field(default_factory=set)
+    promised_at_round_trips: float = 0.0
+    """When the shares left, or the latest of `promising_holders` answered."""
+    recipients: Recipients = field(init=False)
+    """Of the current stage's request, if there is no dealing."""
+    load_seconds: float = 0.0
+    """The time that the receipts took. A `Register` waits in the same queues."""
+    ended_calls: dict[Call, float] = field(default_factory=dict)
+    """Those that keep the dealing suspended, each with the monotonic time of its end."""
 
 
 class Submitter:
@@ -83,6 +102,7 @@ class Submitter:
         self.writer = Writer(shard, services.own_index, identity.sign, services.host, key_generation)
         self.reader = RegisterReader(context, self.writer)
         self.floor_rounds = self.floor_rounds_class(context, self.writer, self._schedule_attempts)
+        self.load = EntryLoad(services)
         self._context = context
         self._distributions = distributions
         self._calls = CallQueue()
@@ -97,6 +117,17 @@ class Submitter:
         backoffs = [item.backoff for item in self._operations.values()] + self.floor_rounds.list_backoffs()
         return self._debouncer.is_holding or any(
             item.elapsed_round_trips < VIEW_ROUND_TRIPS for item in backoffs
+        )
+
+    @property
+    def is_overloaded(self) -> bool:
+        """Whether further sessions would wait too long for their entries. Stalled ones do not count."""
+        call_count, dealing_count, dealing_seconds = self._calls.count_unstalled_sessions(), 0, 0.0
+        if running := next((item for item in self._operations.values() if item.dealing), None):
+            dealing_count = len(running.attempt.session_ids)
+            dealing_seconds = self._services.host.get_monotonic_seconds() - running.started_at_seconds
+        return dealing_seconds < OUTAGE_SECONDS / 2 and self.load.exceeds_capacity(
+            call_count, dealing_count, dealing_seconds
         )
 
     def start(self) -> None:
@@ -116,6 +147,10 @@ class Submitter:
             self._finish_call(call, WriteResult.CLOSED)
         return partial(self._finish_call, call, None)
 
+    def is_awaiting_entries(self, session_id: bytes) -> bool:
+        """Return whether this member's own request, or probably another's, is still to be registered."""
+        return bool(self._calls.list_calls(session_id)) or self.load.has_recent_share(session_id)
+
     def close_session(self, session_id: bytes) -> None:
         """Begin no further sharing for a session whose holders freeze. They would refuse its whole batch."""
         self._closed_ids.add(session_id)
@@ -128,6 +163,7 @@ class Submitter:
 
     def finish_session(self, session_id: bytes) -> None:
         self._closed_ids.discard(session_id)
+        self.load.finish_session(session_id)
         self.floor_rounds.end_round(session_id)
         for call in self._calls.list_calls(session_id):
             self._fail_call(call, WriteResult.CLOSED)
@@ -146,14 +182,19 @@ class Submitter:
         if self._services.own_index in self._context.fraudulent_dealers:
             self._fail_uncertified_inputs()
         for operation in list(self._operations.values()):
-            if len(operation.attempt.session_ids) > 1 and self._is_stalled(operation):
+            if operation.ended_calls:
+                self._check_suspension(operation)
+            elif len(operation.attempt.session_ids) > 1 and self._is_stalled(operation):
                 self._split_operation(operation)
-            elif operation.ended_call is None:
+            else:
                 self._check_timeouts(operation)
         for operation in self._operations.values():
             certification = operation.dealing and operation.dealing.certification
-            if certification.widen_if_due() if certification else operation.backoff.consume_expiry():
+            backoff, load_seconds = operation.backoff, LOAD_FACTOR * operation.load_seconds
+            if certification.widen_if_due() if certification else backoff.consume_expiry(load_seconds):
                 self._send_requests(operation)
+            elif operation.dealing is None:
+                self._send_due_copies(operation)
         self._begin_attempts()
 
     def handle_offer(self, issuer: int, offer: frames.MaskOffer) -> None:
@@ -169,6 +210,7 @@ class Submitter:
             self.writer.sign_version, operation.attempt, allows_repeat=calls[0].allows_repeat
         )
         operation.dealing.share_input(offer, witnesses, sign_version)
+        operation.promised_at_round_trips = self._services.clock.count_round_trips()
         operation.backoff = Backoff(self._services.clock, REQUEST_ROUND_TRIPS)
 
     def handle_reply(self, holder: int, frame: frames.RegisterReply | frames.Receipt) -> None:
@@ -176,10 +218,12 @@ class Submitter:
             self.reader.handle_reply(holder, frame.reply)
             self._apply_effects(self.writer.handle_reply(holder, frame.reply))
             if operation := self._find_operation(frame.reply.version_digest):
-                if frame.reply.is_accepted:
-                    operation.refusing_holders.discard(holder)
-                else:
+                if not frame.reply.is_accepted:
                     operation.refusing_holders.add(holder)
+                elif holder not in operation.promising_holders:
+                    operation.refusing_holders.discard(holder)
+                    operation.promising_holders.add(holder)
+                    operation.promised_at_round_trips = self._services.clock.count_round_trips()
                 self._certify_if_promised(operation.attempt)
 
     def handle_signature(self, verifier: int, frame: frames.Signature) -> None:
@@ -211,34 +255,38 @@ class Submitter:
         certificate = (
             dealing.certification.collector.certificate if dealing and dealing.certification else None
         )
-        if dealing and certificate and operation.ended_call is None:
+        if dealing and certificate and not operation.ended_calls:
             dealing.release_secrets()
             operation.dealing = None
-            self._context.end_evidence_upload()
             self._apply_effects(self.writer.register_entry(operation.attempt, certificate))
             self._begin_stage(operation)
             self._schedule_attempts()
 
     def _suspend_operation(self, operation: _Operation, call: Call) -> bool:
-        """Return whether the dealing of the ended `call` continues. In a batch it would block the others."""
-        is_sharing = operation.dealing is not None and operation.dealing.distribution is not None
-        if not (is_sharing and call.input_digest and len(operation.attempt.session_ids) == 1):
+        """Return whether the dealing of the ended `call` continues."""
+        if not (operation.dealing and operation.dealing.distribution and call.input_digest):
             return False
-        operation.ended_call = call
-
-        def end_suspension() -> None:
-            if operation.ended_call is call and operation.attempt in self._operations:
-                self._remove_operation(operation)
-
-        self._services.host.call_later(MAX_SUSPENSION_SECONDS, end_suspension)
+        operation.ended_calls[call] = self._services.host.get_monotonic_seconds()
         return True
 
+    def _check_suspension(self, operation: _Operation) -> None:
+        max_seconds = MAX_BLOCKING_SECONDS if self._calls.has_calls else MAX_SUSPENSION_SECONDS
+        if self._services.host.get_monotonic_seconds() > min(operation.ended_calls.values()) + max_seconds:
+            self._record_interruption(operation.attempt)
+            self._remove_operation(operation)
+
     def _resume_operation(self, call: Call) -> bool:
-        """Return whether `call` continues a suspended dealing. Its acknowledgements are all still to come."""
-        for operation in self._operations.values():
-            is_repeat = operation.ended_call is not None and call.is_repeat_of(operation.ended_call)
-            if is_repeat and self._calls.list_calls(call.session_id) == [call]:
-                operation.ended_call, call.attempt = None, operation.attempt
+        """Return whether `call` continues a suspended dealing. Its acknowledgements are all still to come.
+
+        Any other request to a session of that dealing ends it.
+        """
+        for operation in list(self._operations.values()):
+            for ended_call in [item for item in operation.ended_calls if item.session_id == call.session_id]:
+                if not (call.is_repeat_of(ended_call) and self._calls.list_calls(call.session_id) == [call]):
+                    self._remove_operation(operation)
+                    return False
+                del operation.ended_calls[ended_call]
+                call.attempt = operation.attempt
                 self._register_if_certified(operation)
                 return True
         return False
@@ -282,15 +330,15 @@ class Submitter:
             elif call.build_witness is None or self.floor_rounds.request_attempt(call.session_id):
                 batches.setdefault(call.batch_key, []).append(call)
         for calls in sorted(batches.values(), key=lambda calls: calls[0].preemption_count):
-            if calls[0].build_witness is None or self._reserve_dealing(calls[0]):
+            if calls[0].build_witness is None or self._reserve_dealing(calls):
                 self._begin_attempt(shed_oldest_calls(calls))
 
-    def _reserve_dealing(self, call: Call) -> bool:
-        """Return whether the batch of `call` may deal now. At the limit, a stalled dealing ends for it."""
-        for suspended in [item for item in self._operations.values() if item.ended_call]:
-            self._remove_operation(suspended)
-        operations = [item for item in self._operations.values() if item.dealing]
-        if any(map(self._may_be_uploading, operations)) and not call.partition_number:
+    def _reserve_dealing(self, calls: list[Call]) -> bool:
+        """Return whether the batch `calls` may deal now. At the limit, a stalled dealing ends for it."""
+        call, operations = calls[0], [item for item in self._operations.values() if item.dealing]
+        if not (call.partition_number or all(map(self._is_stalled, operations))):
+            return False
+        if self.load.is_pausing and self.load.may_wait([item.session_id for item in calls]):
             return False
         if len(operations) < MAX_MASKS_PER_OWNER:
             return True
@@ -304,12 +352,6 @@ class Submitter:
         self._split_operation(stalled)
         return True
 
-    def _may_be_uploading(self, operation: _Operation) -> bool:
-        """On a slow uplink, a second dealing would make the calls of both time out."""
-        length = sum(operation.dealing.scope.aligned_lengths) if operation.dealing else 0
-        upload_round_trips = CONCURRENT_SHARING_COUNT * self._context.estimate_upload_round_trips(length)
-        return operation.backoff.elapsed_round_trips <= STALL_ROUND_TRIPS + upload_round_trips
-
     def _is_stalled(self, operation: _Operation) -> bool:
         """Return whether the attempt may be waiting for one of its sessions. Silence affects all alike."""
         dealing, stage, age = (
@@ -321,7 +363,8 @@ class Submitter:
         upload_round_trips = self._context.estimate_upload_round_trips(length)
         if stage is Stage.PREPARING:
             is_refused = bool(operation.refusing_holders) and not operation.attempt.is_promised
-            return is_refused and age > STALL_ROUND_TRIPS + upload_round_trips
+            idle_round_trips = self._services.clock.count_round_trips() - operation.promised_at_round_trips
+            return is_refused and min(age, idle_round_trips) > STALL_ROUND_TRIPS + upload_round_trips
         return dealing is not None and age > VIEW_ROUND_TRIPS + CONCURRENT_SHARING_COUNT * upload_round_trips
 
     def _split_operation(self, operation: _Operation) -> None:
@@ -333,9 +376,7 @@ class Submitter:
         self._remove_operation(operation)
 
     def _begin_attempt(self, calls: list[Call]) -> None:
-        # Three full batches, as an issuer may have, would take most of a call on the slowest uplink.
-        max_length = MAX_BATCH_LENGTH // 2 if self._context.has_slow_uplink else MAX_BATCH_LENGTH
-        session_ids = self._context.select_batch([call.session_id for call in calls], max_length)
+        session_ids = self._context.select_batch([call.session_id for call in calls], MAX_BATCH_LENGTH)
         calls, issuer = calls[: len(session_ids)], None
         if calls[0].build_witness and (issuer := self._issuers.select_issuer(session_ids)) is None:
             return
@@ -371,7 +412,8 @@ class Submitter:
 
     def _add_operation(self, attempt: Attempt) -> _Operation:
         self._services.counters["entry_attempts"] += 1
-        self._operations[attempt] = _Operation(attempt, Backoff(self._services.clock, REQUEST_ROUND_TRIPS))
+        backoff = Backoff(self._services.clock, REQUEST_ROUND_TRIPS)
+        self._operations[attempt] = _Operation(attempt, backoff, self._services.host.get_monotonic_seconds())
         self._begin_stage(self._operations[attempt])
         return self._operations[attempt]
 
@@ -392,19 +434,28 @@ class Submitter:
                 self._send_requests(operation)
 
         operation.is_durable, operation.backoff = False, Backoff(self._services.clock, REQUEST_ROUND_TRIPS)
+        operation.recipients = Recipients(self._services.delivery_tracker)
         self._services.clock.set_active(True)
         self._services.clock.call_when_durable(send_first_requests)
 
     def _send_requests(self, operation: _Operation) -> None:
-        attempt, multicast_frame = operation.attempt, self._services.multicast_frame
         if not operation.is_durable:
             return
         if operation.dealing:
             operation.dealing.send_frames()
-        elif attempt.stage is Stage.PREPARING:
-            multicast_frame(attempt.list_unanswered_holders(), frames.PrepareWithdrawal(attempt.signed))
         else:
-            multicast_frame(attempt.list_unanswered_holders(), frames.Register(attempt.entry))
+            operation.recipients.schedule_copies(operation.attempt.list_unanswered_holders())
+            self._send_due_copies(operation)
+
+    def _send_due_copies(self, operation: _Operation) -> None:
+        attempt = operation.attempt
+        if not operation.recipients.has_scheduled_peers:
+            return
+        answered_holders = self.writer.shard.holder_weights.keys() - attempt.list_unanswered_holders()
+        self._services.multicast_frame(
+            operation.recipients.take_due_peers(answered_holders),
+            frames.Register(attempt.entry) if attempt.can_count else frames.PrepareWithdrawal(attempt.signed),
+        )
 
     def _certify_if_promised(self, attempt: Attempt) -> None:
         operation = self._operations.get(attempt)
@@ -415,6 +466,7 @@ class Submitter:
             self._begin_stage(operation)
         elif operation.dealing.distribution and operation.dealing.distribution.is_complete:
             self.writer.begin_certification(attempt)
+            operation.load_seconds = min(operation.dealing.distribution.quorum_seconds, MAX_LOAD_SECONDS)
             operation.backoff = Backoff(self._services.clock, REQUEST_ROUND_TRIPS)
             scope = operation.dealing.scope
             failed_count = len(self._issuers.find_failed_issuers(scope.session_ids))
@@ -443,10 +495,7 @@ class Submitter:
             self._issuers.record_outage(scope)
             self._remove_operation(operation)
             return
-        quorum_seconds = distribution.quorum_seconds if distribution else 0.0
-        if dealing.count_awaited_round_trips() > compute_issuer_timeout(
-            context, scope, quorum_seconds, failed_count
-        ):
+        if dealing.get_awaited_seconds() > compute_issuer_timeout(context, dealing, failed_count):
             if not (state.is_suspected or distribution):  # After the offer, the holders can be the cause too.
                 self._services.delays.append((scope.issuer, "mask issuer"))
             self._replace_issuer(operation, dealing, Cause.INVALID)
@@ -467,6 +516,8 @@ class Submitter:
         for attempt, session_id, result in effects.results:
             if result is WriteResult.COMMITTED:
                 self.reader.record_commit(session_id)
+                if (operation := self._operations.get(attempt)) and operation.load_seconds:
+                    self.load.record_entry(operation.started_at_seconds, len(attempt.session_ids))
             for call in self._calls.list_calls(session_id):
                 if call.attempt is attempt:
                     call.attempt = None

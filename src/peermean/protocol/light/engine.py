@@ -27,6 +27,7 @@ from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS
 from peermean.protocol.delivery.fragments import Fragment, Reassembler
+from peermean.protocol.delivery.receipts import DeliveryReceipt
 from peermean.protocol.delivery.tunnel import Tunnel
 from peermean.protocol.instance.session_part import create_plan
 from peermean.protocol.light.proofs import AdmissionProof, verify_admission_proof
@@ -115,6 +116,7 @@ class LightEngine:
         self._handlers: dict[type[BaseFrame], FrameHandler] = {
             **self.entry.get_frame_handlers(),
             **self.inputs.counted_versions.get_frame_handlers(),
+            DeliveryReceipt: self.services.delivery_tracker.handle_receipt,
             ProbeReply: self._handle_probe_reply,
         }
         self._decoder: msgspec.msgpack.Decoder[BaseFrame] = msgspec.msgpack.Decoder(
@@ -285,6 +287,7 @@ class LightEngine:
     def _handle_loss(self, peer: int) -> None:
         self.services.failure_detector.record_link_loss(peer)
         self._reassembler.discard_fragments(peer)
+        self.services.delivery_tracker.handle_link_loss(peer)
         self.entry.handle_link_loss(peer)
 
     def _handle_round(self) -> None:

@@ -1,0 +1,39 @@
+"""Slows an organizer down before the members miss a close (journal/overload.md).
+
+Its node refuses announcements while it sees an overload. The refused ones would then all come at once, and
+their load shows only seconds later. So until the refusals end, it accepts them at little more than their
+recent rate. That rate falls with each refusal for an overload, and grows otherwise.
+"""
+
+import math
+from collections import deque
+
+from peermean.errors import UnavailableError
+from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
+
+HISTORY_SECONDS = 1.5 * INPUT_CALL_SECONDS
+INTERVAL_SECONDS = INPUT_CALL_SECONDS / 10
+GROWTH_FACTOR = 1.2
+MIN_COUNT_PER_INTERVAL = 2
+
+
+class AnnouncementThrottle:
+    def __init__(self) -> None:
+        self._refused_at_seconds = -math.inf
+        self._accepted_times: deque[float] = deque()
+        """Those within `HISTORY_SECONDS`."""
+
+    def admit_announcement(self, now_seconds: float, is_overloaded: bool) -> None:
+        """Count an announcement at the monotonic time `now_seconds`, or raise UnavailableError."""
+        times = self._accepted_times
+        while times and times[0] < now_seconds - HISTORY_SECONDS:
+            times.popleft()
+        recent_count = sum(seconds > now_seconds - INTERVAL_SECONDS for seconds in times)
+        max_count = max(
+            GROWTH_FACTOR * len(times) * INTERVAL_SECONDS / HISTORY_SECONDS, MIN_COUNT_PER_INTERVAL
+        )
+        is_throttled = now_seconds < self._refused_at_seconds + HISTORY_SECONDS
+        if is_overloaded or (is_throttled and recent_count >= max_count):
+            self._refused_at_seconds = now_seconds
+            raise UnavailableError("the members are overloaded with earlier sessions; retry")
+        times.append(now_seconds)

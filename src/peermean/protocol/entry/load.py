@@ -1,0 +1,123 @@
+"""What a member infers from the duration of its own entries, and how it slows down (journal/overload.md).
+
+A lone entry costs the alliance about nine times a batched one. So in a series of sessions, owners that deal
+as soon as they can use all processor time, and every close waits in the same queues.
+
+| While entries are slow                                       | At most until                            |
+|--------------------------------------------------------------|------------------------------------------|
+| Entries and lane masks of new sessions wait for further ones | `MAX_PACING_SECONDS` after the admission |
+| A closed session waits for its entries                       | `INPUT_CALL_SECONDS` after the close     |
+| An organizer's node refuses announcements                    | Its own calls fit `MAX_DRAIN_SECONDS`    |
+
+Members report nothing, and each one's own entries are its sample of the load. All times are monotonic,
+because this member's stalls show the load too.
+"""
+
+import math
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+
+from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, INPUT_CALL_SECONDS, MIN_ROUND_TRIP_SECONDS
+from peermean.protocol.services import Services
+
+PAUSE_FACTOR = 8
+"""The pause after an entry, as a multiple of the time that it spent in queues."""
+MAX_PACING_SECONDS = INPUT_CALL_SECONDS / 2
+PACING_SPREAD = 0.4
+"""Members end their pacing up to this share earlier. Otherwise they would fill the queues at once."""
+MIN_BATCH_SIZE = 4
+EFFICIENT_BATCH_SIZE = 16
+"""With this many sessions, the fixed cost is about a third of an entry's."""
+MAX_DRAIN_SECONDS = INPUT_CALL_SECONDS / 2
+MIN_OVERLOAD_CALL_COUNT = 7
+ENTRY_ROUND_TRIPS = 6
+"""An entry's 9 hops, and the wait for late receipts."""
+LATE_ENTRY_FACTOR = 1.5
+_GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
+
+
+@dataclass
+class _SessionTimes:
+    paced_until_seconds: float
+    shared_at_seconds: float = -math.inf
+    """When this holder last stored a share of an input or its mask."""
+
+
+class EntryLoad:
+    def __init__(self, services: Services) -> None:
+        self._services = services
+        self._get_seconds = services.host.get_monotonic_seconds
+        self._sessions: dict[bytes, _SessionTimes] = {}
+        self._admitted_at_seconds = -math.inf
+        self._started_at_seconds = self._ended_at_seconds = -math.inf
+        """Of this member's latest committed entry."""
+        self._session_count = 0
+
+    @property
+    def queue_seconds(self) -> float:
+        """The part of a recent entry's duration that distance does not explain, or 0 without one."""
+        if self._get_seconds() > self._ended_at_seconds + INPUT_CALL_SECONDS:
+            return 0.0
+        round_trip_seconds = self._services.clock.estimate_idle_round_trip_seconds()
+        idle_seconds = ENTRY_ROUND_TRIPS * round_trip_seconds + 2 * MIN_ROUND_TRIP_SECONDS
+        return max(self._ended_at_seconds - self._started_at_seconds - idle_seconds, 0.0)
+
+    @property
+    def is_pausing(self) -> bool:
+        """Whether the latest entry was slow, and a later admission suggests that more requests follow."""
+        if self._admitted_at_seconds <= self._started_at_seconds:
+            return False
+        pause_seconds = min(PAUSE_FACTOR * self.queue_seconds, MAX_PACING_SECONDS)
+        return self._get_seconds() < self._ended_at_seconds + pause_seconds
+
+    def open_session(self, session_id: bytes, open_seconds: float) -> None:
+        """`open_seconds` is the time until `closes_at`, or infinite."""
+        now_seconds = self._admitted_at_seconds = self._get_seconds()
+        phase = (session_id[0] / 256 + self._services.own_index * _GOLDEN_RATIO) % 1
+        pacing_seconds = min(MAX_PACING_SECONDS, open_seconds / 2) * (1 - PACING_SPREAD * phase)
+        self._sessions[session_id] = _SessionTimes(now_seconds + pacing_seconds)
+
+    def end_pacing(self, session_id: bytes) -> None:
+        if times := self._sessions.get(session_id):
+            times.paced_until_seconds = -math.inf
+
+    def finish_session(self, session_id: bytes) -> None:
+        self._sessions.pop(session_id, None)
+
+    def record_entry(self, started_at_seconds: float, session_count: int) -> None:
+        self._started_at_seconds, self._ended_at_seconds = started_at_seconds, self._get_seconds()
+        self._session_count = session_count
+
+    def record_share(self, session_ids: Iterable[bytes]) -> None:
+        now_seconds = self._get_seconds()
+        for times in filter(None, map(self._sessions.get, session_ids)):
+            times.shared_at_seconds = now_seconds
+
+    def may_wait(self, session_ids: Collection[bytes]) -> bool:
+        """Return whether a sharing for `session_ids` would gain from further sessions, and has the time."""
+        max_count = max(self._estimate_rate() * MAX_PACING_SECONDS / 2, MIN_BATCH_SIZE)
+        now_seconds = self._get_seconds()
+        return 0 < len(session_ids) < min(max_count, EFFICIENT_BATCH_SIZE) and all(
+            times is not None and now_seconds < times.paced_until_seconds
+            for times in map(self._sessions.get, session_ids)
+        )
+
+    def exceeds_capacity(self, call_count: int, dealing_count: int, dealing_seconds: float) -> bool:
+        """Return whether `call_count` calls would take over `MAX_DRAIN_SECONDS`.
+
+        A running dealing of `dealing_count` sessions bounds the rate once it is slower than the latest one.
+        """
+        rate = self._estimate_rate()
+        if dealing_seconds > max(self.queue_seconds, IDLE_ROUND_SECONDS):
+            rate = min(rate, dealing_count / dealing_seconds)
+        return call_count >= max(rate * MAX_DRAIN_SECONDS, MIN_OVERLOAD_CALL_COUNT)
+
+    def has_recent_share(self, session_id: bytes) -> bool:
+        """Return whether another member's entry to the session may still follow, if it is about as slow."""
+        if (times := self._sessions.get(session_id)) is None:
+            return False
+        return self._get_seconds() < times.shared_at_seconds + LATE_ENTRY_FACTOR * self.queue_seconds
+
+    def _estimate_rate(self) -> float:
+        """Return the sessions per second of the recent entry."""
+        return self._session_count / seconds if (seconds := self.queue_seconds) else math.inf
