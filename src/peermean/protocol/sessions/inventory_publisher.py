@@ -1,4 +1,8 @@
-"""Sends the own `Inventory` to the neighbors: when it changes, when a link returns, and periodically."""
+"""Sends the own `Inventory` to the neighbors: when it changes, when a link returns, and periodically.
+
+An inventory leaves once what it lists is durable. While commits fail, the last such one is repeated: it makes
+the neighbors report finished sessions, and deleting their shares frees a full disk.
+"""
 
 import math
 from functools import partial
@@ -39,10 +43,14 @@ class InventoryPublisher:
         """The monotonic time from which INVENTORY_BURST_COUNT inventories may follow each other at once."""
         self._last_grouped_inventory: bytes | None = None
         """The sent inventory, while the next one waits for GROUPED_INVENTORY_INTERVAL_SECONDS."""
+        self._durable_inventory = self._encode_inventory()
 
     def handle_round(self) -> None:
         interval_seconds = INVENTORY_INTERVAL_SECONDS * (QUIET_INTERVAL_FACTOR if self._clock.is_quiet else 1)
-        if self._host.get_monotonic_seconds() - self._inventory_sent_at_seconds > interval_seconds:
+        elapsed_seconds = self._host.get_monotonic_seconds() - self._inventory_sent_at_seconds
+        if elapsed_seconds > interval_seconds + INVENTORY_INTERVAL_SECONDS and self._is_inventory_scheduled:
+            self._multicast_inventory()
+        elif elapsed_seconds > interval_seconds:
             self.publish_inventory()
 
     def publish_inventory(self) -> None:
@@ -52,7 +60,7 @@ class InventoryPublisher:
             self._host.call_when_durable(partial(self._send_inventories, self._encode_inventory()))
 
     def send_inventory(self, peer: int) -> None:
-        self._host.call_when_durable(partial(self._host.send_frame, peer, self._encode_inventory()))
+        self._host.call_when_durable(partial(self._send_durable_inventory, peer, self._encode_inventory()))
 
     def interrupt_grouping(self) -> None:
         """Let announcements spread at once, because a close is waiting for one."""
@@ -81,11 +89,20 @@ class InventoryPublisher:
             )
         )
 
-    def _send_inventories(self, frame: bytes) -> None:
-        now_seconds = self._inventory_sent_at_seconds = self._host.get_monotonic_seconds()
+    def _send_durable_inventory(self, peer: int, frame: bytes) -> None:
+        self._durable_inventory = frame
+        self._host.send_frame(peer, frame)
+
+    def _multicast_inventory(self) -> None:
+        self._inventory_sent_at_seconds = self._host.get_monotonic_seconds()
         for neighbor in self._neighbors:
             if not self._failure_detector.peers[neighbor].is_down:
-                self._host.send_frame(neighbor, frame)
+                self._host.send_frame(neighbor, self._durable_inventory)
+
+    def _send_inventories(self, frame: bytes) -> None:
+        self._durable_inventory = frame
+        self._multicast_inventory()
+        now_seconds = self._inventory_sent_at_seconds
         interval_seconds = GROUPED_INVENTORY_INTERVAL_SECONDS
         self._inventory_refill_time = max(self._inventory_refill_time, now_seconds) + interval_seconds
         delay_seconds = self._inventory_refill_time - now_seconds - INVENTORY_BURST_COUNT * interval_seconds

@@ -1,13 +1,15 @@
-"""A volume that shares have filled stays full if its node was stopped while their session ended."""
+"""A volume that shares have filled is freed at their session's end, also if its node was stopped then."""
 
 from functools import partial
 
+import pytest
+
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import SimulatedHost
-from tests.open_bugs.support import MEMBER, create_simulation, parametrize_trigger, require_condition
+from tests.open_bugs.support import MEMBER, create_simulation, require_condition
 
 
-@parametrize_trigger("is_stopped", False, True, "a node asks for missed outcomes only after a commit")
+@pytest.mark.parametrize("is_stopped", [False, True])
 def test_node_with_a_full_volume_deletes_the_shares_of_a_finished_session(monkeypatch, is_stopped):
     simulation = create_simulation()
     session = FreightSession(simulation, dense=True)
