@@ -36,7 +36,7 @@ def server():
 
 def add_webhook(node, server, path):
     config_file = Path(node.config_file)
-    webhook = Webhook(url=f"http://127.0.0.1:{server.server_port}{path}")
+    webhook = Webhook(url=f"http://localhost:{server.server_port}{path}")
     save_config(replace(load_config(config_file), webhooks=(webhook,)), config_file)
 
 

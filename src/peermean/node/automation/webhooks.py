@@ -8,17 +8,20 @@ import asyncio
 import contextlib
 import hmac
 import logging
+import socket
 import time
 from dataclasses import dataclass
 
 import aiohttp
 import msgspec
+from aiohttp.abc import AbstractResolver, ResolveResult
 
 from peermean.api.config import Webhook
 from peermean.api.documents import SessionInfo, WebhookEvent
 from peermean.api.monitoring import ALERT_KINDS, Alert
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import UnavailableError
+from peermean.network.name_lookup import resolve_host
 from peermean.node.automation.webhook_alerts import AlertDebouncer
 from peermean.node.automation.webhook_baseline import WebhookBaseline, is_open_at_neighbors
 from peermean.node.monitoring.alerts import AlertMonitor
@@ -48,6 +51,22 @@ class _Delivery:
     delay_seconds: float = 0.0
     """The backoff after the latest failure."""
     failure: str | None = None
+
+
+class _Resolver(AbstractResolver):
+    """The default one would queue a lookup per attempt, ahead of those of other webhooks."""
+
+    async def resolve(
+        self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_INET
+    ) -> list[ResolveResult]:
+        families = {ip: socket.AF_INET6 if ":" in ip else socket.AF_INET for ip in await resolve_host(host)}
+        return [
+            ResolveResult(hostname=host, host=ip, port=port, family=families[ip], proto=0, flags=0)
+            for ip in families
+        ]
+
+    async def close(self) -> None:
+        pass
 
 
 class WebhookSender:
@@ -222,11 +241,13 @@ class WebhookSender:
         if self._webhook.secret is not None:
             digest = hmac.digest(self._webhook.secret.encode(), body, "sha256")
             headers[SIGNATURE_HEADER] = f"sha256={digest.hex()}"
-        timeout = aiohttp.ClientTimeout(REQUEST_TIMEOUT_SECONDS)
+        timeout, url = aiohttp.ClientTimeout(REQUEST_TIMEOUT_SECONDS), self._webhook.url
+        connector = aiohttp.TCPConnector(resolver=_Resolver())
         try:
-            async with aiohttp.request(
-                "POST", self._webhook.url, data=body, headers=headers, timeout=timeout, allow_redirects=False
-            ) as response:
+            async with (
+                aiohttp.ClientSession(connector=connector, timeout=timeout) as session,
+                session.post(url, data=body, headers=headers, allow_redirects=False) as response,
+            ):
                 if response.status // 100 != 2:
                     return f"the server answered with status {response.status}"
         except (aiohttp.ClientError, TimeoutError, ValueError) as error:
