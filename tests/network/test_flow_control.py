@@ -76,3 +76,18 @@ async def test_both_ends_see_progress_before_a_large_frame_is_complete(network):
     alice.transport.send_frames("bob", [bytes(MAX_FRAME_SIZE)])
     await wait_until(lambda: alice.progress and bob.progress)
     assert (set(alice.progress), set(bob.progress), bob.frames["alice"]) == ({"bob"}, {"alice"}, [])
+
+
+@run_with_network
+async def test_queues_of_all_peers_together_are_bounded_and_small_frames_still_pass(network):
+    alice = await network.start_endpoint("alice", max_total_queued_bytes=1_000_000)
+    *peers, last_peer = [await network.start_endpoint(f"peer-{index}") for index in range(6)]
+    introduce_endpoints([alice, *peers, last_peer])
+    for peer in peers:  # Nothing leaves before the handshakes.
+        alice.transport.send_frames(peer.name, [bytes(100_000)] * 11)
+    alice.transport.send_frames(last_peer.name, [b"vote"] * 10)
+    await wait_until(lambda: len(alice.losses) == len(peers) and len(last_peer.frames["alice"]) == 10)
+    await wait_until(lambda: [len(peer.frames["alice"]) for peer in peers] == [10, 1, 1, 1, 1])
+    assert sorted(alice.losses) == [peer.name for peer in peers]
+    alice.transport.send_frames(last_peer.name, [bytes(100_000)] * 9)
+    await wait_until(lambda: len(last_peer.frames["alice"]) == 19)

@@ -87,3 +87,23 @@ def test_read_only_archive_is_an_error_but_no_damage(tmp_path, monkeypatch):
     ):
         file.commit_changes({"key": ArchivedValue(b"value")}, 1, Codec(1))
     assert not isinstance(raised.value, CorruptionError)
+
+
+def test_callbacks_that_await_a_failing_disk_are_bounded(tmp_path, monkeypatch):
+    monkeypatch.setattr(store_module, "MAX_WAITING_CALLBACK_COUNT", 100)
+    monkeypatch.setattr(store_module, "RETRY_DELAY_SECONDS", 0.01)
+
+    async def queue_callbacks():
+        async with open_store(tmp_path) as store:
+            await asyncio.gather(*(create_durable_future(store) for _ in range(200)))
+            with limit_file_size(0):
+                store.write("key", b"value")
+                futures = [create_durable_future(store)]
+                await wait_until(lambda: store.error)
+                futures += [create_durable_future(store) for _ in range(100)]
+                assert not store.is_stopped
+                futures.append(create_durable_future(store))
+                assert store.is_stopped
+        assert not any(future.done() for future in futures)
+
+    asyncio.run(queue_callbacks())

@@ -10,6 +10,8 @@ RESERVED_DESCRIPTOR_COUNT = 128
 class TransportLimits:
     max_queued_bytes: int = 2 * MAX_FRAME_SIZE
     """Unsent frames per peer. Further frames are dropped until the queue has drained."""
+    max_total_queued_bytes: int = 32 * MAX_FRAME_SIZE
+    """Of all peers together. Above it, each queue is limited to a thousandth of this."""
     max_partial_frame_bytes: int = 8 * MAX_FRAME_SIZE
     """Incompletely received frames of all unpinned peers together, checked at each maintenance."""
     max_connections: int = 8192

@@ -81,6 +81,8 @@ class PeerEnvironment:
     tls_buffers: TlsBuffers = field(default_factory=create_tls_buffers)
     is_outbound_only: bool = True
     max_connections: int = 0
+    queued_bytes: int = 0
+    """Of all peers."""
     incompatible_names: set[str] = field(default_factory=set)
     """The members whose latest handshake showed another protocol version."""
 
@@ -170,7 +172,7 @@ class Peer:
             while queue and size < WRITE_SIZE:
                 frames.append(queue.popleft())
                 size += HEADER.size + get_payload_size(frames[-1])
-            self._queued_bytes -= size
+            self._add_queued_bytes(-size)
             self._waiting_since_seconds = None
             link.send_frames(frames)
         if self._is_overflowing and not queue:
@@ -197,8 +199,7 @@ class Peer:
             self._waiting_since_seconds = now_seconds
         elif now_seconds - self._waiting_since_seconds > self._limits.queue_timeout_seconds:
             self._environment.counters.frames_dropped += len(self._queue)
-            self._queue.clear()
-            self._queued_bytes = 0
+            self._clear_queue()
             self._waiting_since_seconds = None
             self._report_loss()
 
@@ -263,7 +264,7 @@ class Peer:
     def close(self) -> None:
         """Abort all activity for good, without callbacks."""
         self._is_closed = True
-        self._queue.clear()
+        self._clear_queue()
         self.abort_links("closed locally")
         if self._dial_task is not None:
             self._dial_task.cancel()
@@ -333,15 +334,24 @@ class Peer:
         if size > MAX_FRAME_SIZE:
             raise ValueError(f"the frame has {size} bytes, more than MAX_FRAME_SIZE ({MAX_FRAME_SIZE})")
         size += HEADER.size
-        if self._is_overflowing or (
-            self._queue and self._queued_bytes + size > self._limits.max_queued_bytes
-        ):
+        max_bytes, max_total_bytes = self._limits.max_queued_bytes, self._limits.max_total_queued_bytes
+        if self._environment.queued_bytes > max_total_bytes:
+            max_bytes = max_total_bytes // 1000
+        if self._is_overflowing or (self._queue and self._queued_bytes + size > max_bytes):
             # The loss is reported after the queue has drained: retransmissions would overflow it again.
             self._is_overflowing = True
             self._environment.counters.frames_dropped += 1
         else:
             self._queue.append(frame)
-            self._queued_bytes += size
+            self._add_queued_bytes(size)
+
+    def _add_queued_bytes(self, byte_count: int) -> None:
+        self._queued_bytes += byte_count
+        self._environment.queued_bytes += byte_count
+
+    def _clear_queue(self) -> None:
+        self._queue.clear()
+        self._add_queued_bytes(-self._queued_bytes)
 
     def _refuse_second_incarnation(self, link: Link) -> bool:
         """Abort `link` and return True if another incarnation is linked. That one must then answer."""

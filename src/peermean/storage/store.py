@@ -61,6 +61,8 @@ DEFERRABLE_BURST_COUNT = 8
 """After this many commits at once, deferrable records share one per interval (journal/speed-hops.md)."""
 COMPACTION_DELAY_SECONDS = 120.0
 """Sessions that follow within this time reuse the pages, which costs less than growing the file again."""
+MAX_WAITING_CALLBACK_COUNT = 200_000
+"""Peers' requests keep arriving while commits fail. Above this, the node restarts from its last commit."""
 STALL_TIMEOUT_SECONDS = 20.0
 STALL_CHECK_COUNT = 4
 """A pause of the whole process counts as only one of these checks."""
@@ -209,6 +211,8 @@ class Store:
     def call_when_durable(self, callback: Callable[[], None]) -> None:
         batch, key, self._last_written_key = self._queued, self._last_written_key, ""
         batch.callbacks.append(callback)
+        if self.error is not None and len(batch.callbacks) > MAX_WAITING_CALLBACK_COUNT:
+            self.abort()
         if not batch.due_at_seconds:
             return
         if not (key and get_record_kind(key).is_commit_deferrable):
