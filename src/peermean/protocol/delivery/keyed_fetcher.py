@@ -1,4 +1,7 @@
-"""A long-lived component's requests for missing data: batched per peer, and repeated with more sources."""
+"""A long-lived component's requests for missing data: batched per peer, and repeated with more sources.
+
+A source is asked again only after it has answered the previous request, whose reply can be large.
+"""
 
 import math
 from collections import defaultdict
@@ -6,9 +9,9 @@ from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
-from peermean.protocol.core.host import Host
 from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS
-from peermean.protocol.liveness.clock import Clock
+from peermean.protocol.delivery.receipts import Recipients
+from peermean.protocol.services import Services
 
 Key = TypeVar("Key", bound=Hashable)
 
@@ -25,23 +28,29 @@ class _Fetch:
     fanout: int
     is_required: bool
     due_at_round_trips: float
+    recipients: Recipients
     attempt_count: int = 0
     awaited_peers: set[int] = field(default_factory=set)
+
+    def start_attempt(self, now_round_trips: float) -> None:
+        peers = self.sources[: self.fanout]
+        self.sources = self.sources[self.fanout :] + peers
+        self.recipients.schedule_copies(peers)
+        self.awaited_peers.update(peers)
+        self.attempt_count += 1
+        self.fanout = max(self.fanout, min(2 * self.fanout, MAX_FANOUT))
+        interval = min(self.attempt_count * REQUEST_ROUND_TRIPS, MAX_INTERVAL_ROUND_TRIPS)
+        self.due_at_round_trips = now_round_trips + interval
 
 
 class KeyedFetcher(Generic[Key]):
     """Calls `send_request(peer, keys)` until `cancel_key`. The caller validates the replies."""
 
-    def __init__(
-        self,
-        host: Host,
-        clock: Clock,
-        can_reach: Callable[[int], bool],
-        send_request: Callable[[int, list[Key]], None],
-    ) -> None:
-        self._host = host
-        self._clock = clock
-        self._can_reach = can_reach
+    def __init__(self, services: Services, send_request: Callable[[int, list[Key]], None]) -> None:
+        self._host = services.host
+        self._clock = services.clock
+        self._can_reach = services.can_reach
+        self._tracker = services.delivery_tracker
         self._send_request = send_request
         self._fetches: dict[Key, _Fetch] = {}
         self._is_scheduled = False
@@ -69,8 +78,9 @@ class KeyedFetcher(Generic[Key]):
             fetch.sources = list(dict.fromkeys(fetch.sources + ordered))
             return
         due_at_round_trips = self._clock.count_round_trips() + delay_round_trips
+        recipients = fetch.recipients if fetch else Recipients(self._tracker)
         self._fetches[key] = _Fetch(
-            ordered, fanout, is_required, due_at_round_trips if delay_round_trips else -math.inf
+            ordered, fanout, is_required, due_at_round_trips if delay_round_trips else -math.inf, recipients
         )
         self._clock.set_active(True)
         if not self._is_scheduled and not delay_round_trips:
@@ -97,19 +107,13 @@ class KeyedFetcher(Generic[Key]):
         now = self._clock.count_round_trips()
         requests: defaultdict[int, list[Key]] = defaultdict(list)
         for key, fetch in list(self._fetches.items()):
-            if fetch.due_at_round_trips > now:
-                continue
-            if fetch.attempt_count >= OPTIONAL_ATTEMPT_COUNT and not fetch.is_required:
-                del self._fetches[key]
-                continue
-            peers = fetch.sources[: fetch.fanout]
-            fetch.sources = fetch.sources[fetch.fanout :] + peers
-            fetch.awaited_peers.update(peers)
-            fetch.attempt_count += 1
-            fetch.fanout = max(fetch.fanout, min(2 * fetch.fanout, MAX_FANOUT))
-            interval = min(fetch.attempt_count * REQUEST_ROUND_TRIPS, MAX_INTERVAL_ROUND_TRIPS)
-            fetch.due_at_round_trips = now + interval
-            for peer in peers:
+            if fetch.due_at_round_trips <= now:
+                if fetch.attempt_count >= OPTIONAL_ATTEMPT_COUNT and not fetch.is_required:
+                    del self._fetches[key]
+                    continue
+                fetch.start_attempt(now)
+            for peer in fetch.recipients.take_due_peers() if fetch.attempt_count else ():
                 requests[peer].append(key)
+                fetch.awaited_peers.add(peer)
         for peer, keys in requests.items():
             self._send_request(peer, keys)
