@@ -17,36 +17,43 @@ Format 5 subtracted up to 49% of the count from a far segment, and multiplied th
 | Keep the distances from a center, and lower the share | The center's move adds up to 0.8 to the segments' own 1.6 (calculated) | Rejected |
 | Trim 2 members everywhere | 2 | Three liars steer a grid's mean to the end of the range |
 | Trim a quarter everywhere | 1.5 | About 30% more error on ordinary lanes (calculated) |
-| Trim 2, and limit the mean to intervals around the trims of 5, 12 and 28% | At most 1.90 on 36,000 lanes without folding, and 1.97 with the radius below | **Chosen** |
+| Trim 2, and limit the mean to intervals around the trims of 5, 12 and 28% | At most 1.90 on 36,000 lanes without folding, and 1.99 with the changes below | **Chosen** |
 
-No rule with a ratio of 2 resists much more than a third of a lane on both sides: a segment's share must get from 0 to 1 between those two thirds.
+That rule met the bound, but lost much of format 5's accuracy and of its protection against cartels. Two changes regain most of both.
 
-| Median error in percent, large catalog | Format 5 | Format 6 |
-|---|---|---|
-| 10 to 30 carriers, calm; new topic | 1.20; 1.75 | 1.20; 1.92 |
-| 6 to 9 carriers, calm; new topic | 1.57; 2.41 | 1.56; **2.95** |
-| The period of a move by -25%; +60% | 1.40; 2.36 | **1.74; 4.00** |
-| Twice the spread; two modes | 3.58; 9.53 | 2.91; 4.03 |
+**The slack of the smallest trim.** A segment with 5 or more members on each side follows them with a slope of 1, where 2 is allowed. So each segment has an interval of about half a member to either side
+in which any value keeps the bound, whatever chooses it. The mean that trims only beyond a band is limited to the sum of those intervals. An earlier attempt used one radius for all segments, including those with 3 or 4 members,
+which have no slack, and broke the bound at a quarter of a member. `test_winsorizing.py` checks every count up to 200.
 
-The losses come from coarse segments, where the two outermost members are often just rounded outward. Two liars among 7 leave no alternative to trimming both.
-Letting the mean return toward the plain one by a grid step over the count would break the bound on close costs. So the radius of that return comes only from segments
-with more members on both sides than the trim: their widths, times up to 2 such members, times a slope, over the count. Its bound is searched, not proven.
+**Less pull for cartels.** The larger trims let their members pull as if they were at a band's edge. On a band that counted them twice, because the core already has them at its edge.
+Without any radius, a moved market's honest members in the outer segments are trimmed, so the radius follows the core's mean instead. The largest trim is a parabola, which is steepest at a half and resists a third of the lane instead of 28%.
 
-| Slope | First period, 6 to 9 carriers | Move by -25%; +60% | Largest ratio on a grid; band |
+| Median in percent, first; later period | Format 5, or its limit | Trims alone | With both changes |
 |---|---|---|---|
-| 0 (two seeds, as in the next three rows) | 3.10 | 1.87; 3.73 | 1.86; 1.62 |
-| 0.25 | 2.73 | 1.84; 3.40 | 2.09; 1.72 |
-| 0.5 | 2.58 | 1.84; 3.12 | 2.32; 1.74 |
-| 2, for only 1 member | 2.23 | 1.84; 2.54 | 3.71; 2.31 |
-| **0.25 up to 8 contributors, and 0 from 11** (three seeds) | 2.95 instead of 3.23; in a small catalog 2.70 instead of 2.88 | As without it | 1.97 |
+| Shift by 2 liars | 4.8 | 4.6; 4.6 | 4.5; 4.2 |
+| By 3 | 7.5 | 10; 15 | 7.4; 6.7 |
+| By 5 | 13 | 19; 24 | 12.4; 12.1 |
+| By 10 | 30 | 94; 82 | **43; 62** |
+| Error without persistent noise | 1.59; 0.84 | 1.70; 0.84 | 1.55; 0.84 |
+| In the period of a move by -50%, -25%, +30%, +60% | 2.2, 1.15, 1.5, 2.3 | 2.7, 1.7, 2.4, 3.8 | 2.3, **1.7, 2.3, 3.3** |
+| 8 carriers, first period | 2.07 | 2.84 | **2.88** |
+| Twice the spread | 3.7; 3.0 | 3.1; 2.5 | 3.4; 2.9 |
+| A quarter at twice the cost | 9.4; 7.8 | 6.0; 4.1 | 8.8; 7.0 |
 
-Format 5 has 2.41 and 2.33 there, so thin first periods lose 22% and 16%. With exactly 8 carriers the loss is larger; a review measured 65% before this radius. Any larger slope, or a trim below 1.25 at 6 contributors, reached the bound or broke it.
-No setting brought the period of a move within a fifth of format 5 without breaking it. A slope of 0.5 on bands alone would regain a sixth after +60%; its effect on liars was not measured.
+The slack alone gave 1.48 in a first period and changed no cartel's shift. The smaller radii alone cost the last two rows, where a real minority looks like a cartel.
+A trim of 3 gained nothing. The grid's pull of 0.42 was chosen on the tests' seeds: 0.5 lets three liars get 7.65, and 0.4 misses the 95th percentile of the first error. The docs' tables use other markets.
+
+What stays out of reach:
+
+- **Ten liars** are 40% of a typical lane. One more member may change a segment's share by `2 / n`, and changes the minority's share `x` by `(1 - x) / n`. So a share needs at least the interval from 36% to 64% to get from 0 to 1.
+  Shifting that interval would resist high liars at the cost of low ones and of two equal groups. That was not built.
+- **The period of a move.** One or two honest members in a band's second outer segment send what two liars beside equal costs send, and that segment is 45% of the mean wide. The slack inside the core is unknown, because the core has one sum.
+- **Eight carriers.** Two on each side must not count. In a simulation of the noise and the grid, the best linear function of the other four had 1.45 times the error of the plain mean.
 
 | Further cause that the search found | Ratio | Change |
 |---|---|---|
 | A folded band gave all outermost members to one side at once | 10 | A side gets only those that cannot be on the other |
-| A folded grid counted cancelled members at the median, which one member moves | 19 | The mean lacks them. Above a fifth of the count, the lane is withheld once as `coarse_grid` |
+| A folded grid counted cancelled members at the median, which one member moves | 19 | The mean lacks them. Above a fifth of the count, or [half](bugs/cancelled-cartel-withholds-lanes.md), the lane is withheld once as `coarse_grid` |
 | The intervals' radius followed 4 interquartile ranges on signed ranges | 2.6 | One interquartile range |
 | A band's weight could be 5.5 mean weights | 11 | At most 2. A weighted mean of 30 to 200 carriers has 9% to 13% more error |
 
@@ -60,17 +67,43 @@ A root has no such bound: the summed slope is flat between two groups, and beyon
 | Option | Result | Verdict |
 |---|---|---|
 | A price whose share of each segment has a slope of 2 | Proven, but it reaches only 0.6 deviations above the median of 20, and slopes of 10 to 1 need 1.3 (calculated) | Rejected |
-| Limit how fast the root follows the summed slope | It needs a smooth window too, and the solver's slopes would disagree with it | Not built; the best lead for publishing more |
+| Limit how fast the root follows the summed slope | See below | Prototype only |
 | Withhold by `price_influence` | 23% to 100% of ordinary first periods, because that bound is loose | Rejected |
 | Withhold by bounds on the root and the window | 96% of floors, 45% of slopes of 10 to 1, a third of flat bottoms that meet | Rejected |
 | Compute the price without the 1 or 2 members that matter most | 80% to 88%, 28% to 40%, and 2%. Smooth curves: 0% to 4% | **Chosen** |
 
 - The search found a pair with a ratio of 4.8. My guess, one low and one high member, was wrong: two corners at the price hid a split lane and so widened its window. Both are now tried.
 - The middle of a fine step jumps by 1%, which is the whole bound at 200 carriers. Above 40, the price is interpolated.
-- Withholding a linked lane can drop its constraints, so one liar could move every linked price. Withholding them only beyond 20% per member was not enough:
-  a model-made review had one member drop a budget that way, and all prices rose by 30%. Linked lanes are now never withheld as unstable, and so have no bound.
-  The next attempt would fix such a lane at its mean and keep its constraints.
 - The check takes about 0.15 s for 2,000 lanes on a busy machine, once per node and session.
+
+To publish more, a prototype ended the window at `root(j) + j * step`, for the roots at levels of 1 to 6 caps and a step of `c * 4.4` interquartile ranges over the count.
+
+| Second period: withheld; median error of the rest, in percent | Today | `c` = 0.6 | `c` = 0.4 |
+|---|---|---|---|
+| Slopes of 3 to 1 | 14; 2.3 | 4; 2.4 | 2; 2.7 |
+| 10 to 1 | 47; 3.2 | 20; 4.0 | 10; 5.0 |
+| Floors | 79; 0.2 | 81; 2.0 | 61; 6.1 |
+
+It fails for floors. Their optimum is the highest cost, so a price that one member cannot move is below the costs of several. It is still the best lead for V-shaped curves,
+but it adds five root searches to each of the check's 16 windows, and `price_liar_bound` would lose its meaning under so narrow a window.
+
+## Linked prices
+
+| Option for a linked lane whose price is withheld | Result | Verdict |
+|---|---|---|
+| Fix it at its last or default price, or drop its constraints | One member dropped a budget, and moved all other prices by 26% to 30% | Format 5 |
+| Never withhold it as unstable | `conflicting_curves` still dropped the budget, and linked prices had no bound | Rejected |
+| Fix it at its mean | The other lanes take its part of a budget's cut, so withholding still moves them, or makes the budget infeasible (by reasoning) | Not built |
+| Keep its opened cost in the problem, and withhold only after solving | Withholding moves no other price | **Chosen** |
+
+A binding row holds a lane's slope at a level. The check moves that slope by one or two caps, and passes the shifts through each row by the lanes' compliances.
+A first version added the level's change to each lane's own shift. That withheld up to 98% of V-shaped pairs, whose flat lane is held by its steep partner.
+It also missed that the solver's extended slopes follow the free price, so an unstable one gave a ratio of 70 in a row.
+
+With budgets over 10 lanes of the search's markets, 0% to 1.3% of the published prices exceed a ratio of 2, up to 2.8. With pairs, 3% do, up to 14. The search's markets lose 40% to 60% of their prices, against a third without constraints.
+
+An unopened lane has no cost. Withholding every price under a dropped row would leave a budget with one unserved lane without prices for good, although no member decides that.
+So they are withheld only if the lane is within two members of the threshold. Two members then cannot get from published prices with the row to published ones without it.
 
 ## What remains
 
@@ -79,6 +112,8 @@ A root has no such bound: the summed slope is flat between two groups, and beyon
 | Close costs on a band | The band opens one sum. Nineteen costs at the center and a claim at the edge give the same sum as twenty costs slightly above the center, so no reading separates them | 7% to 10%; about 5 at the 99th percentile |
 | A folded grid with an honest pair that cancels | Each other member weighs more. Withholding every such lane would let one liar withhold thin lanes | Up to 1%; 3.5 |
 | Prices of close costs | One cap moves parabolas by 40% over the count, whatever their range. A first period's weights add about as much | Up to 20%; 3.5 if the range counts as at least a band's half-width |
+| A weighted mean's price under a binding row | The row passes on the shift of a lane with a wider range or more volume. Withholding by the lane's own range would hit the light lanes of ordinary budgets | 8% to 21%; 18 |
+| A fixed substitute | A member that closes a lane replaces its price by the last or default one, and the row passes on the difference | Not searched |
 
 These shares are of a mixture of markets. A review found the first case on 55% to 90% of the lanes with a spread of 4%, and the second on 3% to 7% of thin lanes.
 

@@ -5,7 +5,7 @@
 A withheld lane has no cost, so it would absorb any constraint at a price that nobody sees. Release 0.2.0 therefore dropped such a constraint. A budget over a
 region nearly always has one thin lane, and so never applied.
 
-The lane is now fixed at its last published price, or else at its `default_price`. Both are public, so nothing new is opened. But a session is validated
+A protected lane whose sums were opened [keeps its cost](steering.md#linked-prices). Any other is fixed at its last published price, or else at its `default_price`. Both are public, so nothing new is opened. But a session is validated
 with free lanes. Fixed ones can make it infeasible: `A >= V` and `A <= W` contradict each other if the stale price of V exceeds that of W. No coordinator would
 find a solution, and after 8 views every linked price would be withheld.
 

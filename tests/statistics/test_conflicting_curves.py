@@ -12,6 +12,7 @@ from tests.statistics.curve_markets import list_liars
 from tests.statistics.markets import compute_errors
 from tests.statistics.test_distant_corners import (
     AMBIGUOUS_CURVE,
+    COSTS,
     FLOOR,
     LANE_COUNT,
     SYMMETRIC,
@@ -134,10 +135,14 @@ def test_lane_without_a_price_enters_a_constraint_with_its_own_cost():
 
 @pytest.mark.parametrize("factor", [0.24, 2.9])
 def test_majority_with_minimizers_near_an_end_of_the_range_keeps_its_price(factor):
+    """A majority whose median is beyond the range has no minimum in it, so that lane may be withheld."""
     market = ([factor], [-1, 1]), SYMMETRIC, 7
+    medians = factor * np.median(COSTS[np.arange(len(COSTS)) % 10 < 7], axis=0)
+    inside_lanes = np.flatnonzero((medians > 400) & (medians < 6000))
+    assert len(inside_lanes) >= LANE_COUNT - 2
     for session in run_sessions(create_submissions(market)):
         prices, lanes = session.get_column("price"), msgspec.to_builtins(session.lanes)
-        assert "conflicting_curves" not in [lane["withheld_reason"] for lane in lanes]
+        assert "conflicting_curves" not in [lanes[index]["withheld_reason"] for index in inside_lanes]
         assert np.mean(np.abs(prices / find_nearest_optima(market, prices) - 1) <= 0.15) >= 0.9
         by_lane = split_contributions(session.plan.layout, session.totals, session.list_contributions())
         assert list(check_contributions(session.plan.spec, lanes, by_lane)) == []

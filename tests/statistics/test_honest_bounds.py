@@ -82,8 +82,11 @@ def test_the_bounds_hold_under_the_worst_noise_and_liars(
 
 
 @pytest.mark.parametrize(("direction", "field"), [(1, "honest_lower"), (-1, "honest_upper")])
-def test_the_worst_case_nearly_reaches_the_bound_of_a_band(monkeypatch, direction, field):
-    spec, topic = create_spec([(400, 6000)] * 500, mode="protected", statistics=("quartiles",)), Topic(22)
+@pytest.mark.parametrize("seed", range(8))
+def test_the_worst_case_nearly_reaches_the_bound_of_a_band(monkeypatch, seed, direction, field):
+    """The alliance has only the 20 carriers and 2 liars, so a count can show that nobody is omitted."""
+    spec = create_spec([(400, 6000)] * 500, mode="protected", statistics=("quartiles",))
+    topic = Topic(member_count=22, seed=seed)
     topic.run_session(spec, create_submissions(np.full((20, 500), 190_000)))
     force_extreme_noise(monkeypatch, direction, np.ones(500))
     costs, liars = np.linspace(1500, 2300, 500), [Liar(1, references=direction * np.inf)] * 2

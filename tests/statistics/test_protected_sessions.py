@@ -190,6 +190,7 @@ def test_influence_covers_a_member_in_the_core_of_a_lane_that_is_split_in_half()
 
 @pytest.mark.parametrize("kind", ["weighted price", "penalty price", "curve price"])
 @pytest.mark.parametrize("share", [0.95, 0.5])
+@pytest.mark.usefixtures("publish_unstable_prices")
 def test_linked_prices_meet_their_constraint_even_outside_the_bands(kind, share):
     table, topic = generate_table(lane_count=40), Topic()
     limit = share * table.compute_statistic(kind).sum()
@@ -333,8 +334,8 @@ def test_the_owner_sees_which_values_are_limited():
 @pytest.mark.parametrize(
     ("lane_count", "fields", "expected"),
     [
-        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "f3d81a046b75d6d3"),
-        (600, {"objective": Objective("quadratic")}, "138b1868326657a3"),
+        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "1bf90b5587cc7b61"),
+        (600, {"objective": Objective("quadratic")}, "3aa8cc684ff87441"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):

@@ -46,8 +46,9 @@ def run_table(topics, table):
     return run_sessions(topics, spec, table.create_submissions(spec))
 
 
-@pytest.mark.parametrize(("liar_count", "max_shift"), [(1, 2.4), (2, 5), (3, 16), (5, 27), (10, 105)])
-def test_liars_have_a_bounded_effect_on_the_mean_in_the_first_and_the_twelfth_period(liar_count, max_shift):
+@pytest.mark.parametrize(("liar_count", "max_shift"), [(1, 2.4), (2, 4.8), (3, 7.5), (5, 13), (10, 70)])
+def test_liars_barely_move_the_mean_in_the_first_and_the_twelfth_period(liar_count, max_shift):
+    """Ten liars are 40% of a typical lane. `open_bugs/test_released_limits.py` has their target."""
     for shifts in compute_worst_shifts("mean", liar_count, SHIFT_SEED_COUNT, lane_count=800):
         assert 1 < np.median(shifts) <= max_shift
         assert liar_count > 1 or np.quantile(shifts, 0.95) <= 5
@@ -83,17 +84,24 @@ def test_costs_in_the_coarse_lowest_step_of_a_wide_range_get_a_band():
     assert np.median(compute_errors(session.get_column("mean"), table.compute_statistic())) < 2
 
 
-@pytest.mark.parametrize("liar_count", [5, 10])
-@pytest.mark.parametrize("end_index", [0, 1])
-def test_liars_at_an_end_of_the_range_withhold_a_lane_with_its_first_carriers_mostly_once(
-    end_index, liar_count
-):
+def measure_withheld_shares(end_index, liar_count):
+    """Return the share of the lanes that liars withhold in the first two periods with carriers."""
     table, topic = generate_table(), Topic()
     spec, liars = table.create_spec(), [Liar(1, references=100.0 * table.ranges[:, end_index])] * liar_count
     topic.run_session(spec, [], liars)
-    first, second = (topic.run_session(spec, table.create_submissions(spec), liars) for _ in range(2))
-    assert np.mean([lane.withheld_reason not in (None, "coarse_grid") for lane in first.lanes]) <= 0.01
-    assert np.isnan(second.get_column("mean")).mean() <= (0.01 if liar_count == 5 else 0.1)
+    sessions = [topic.run_session(spec, table.create_submissions(spec), liars) for _ in range(2)]
+    assert np.mean([lane.withheld_reason not in (None, "coarse_grid") for lane in sessions[0].lanes]) <= 0.01
+    return np.isnan(get_columns(sessions, "mean")).mean(axis=1)
+
+
+@pytest.mark.parametrize(
+    ("end_index", "liar_count", "max_shares"),
+    [(0, 5, (0.04, 0.01)), (1, 5, (0.01, 0.01)), (0, 10, (0.36, 0.1)), (1, 10, (0.18, 0.1))],
+)
+def test_liars_at_an_end_of_the_range_withhold_few_lanes_that_get_their_first_carriers(
+    end_index, liar_count, max_shares
+):
+    assert np.all(measure_withheld_shares(end_index, liar_count) <= max_shares)
 
 
 @pytest.mark.parametrize(("kind", "min_error"), [("mean", 10), ("weighted price", 50)])
@@ -106,8 +114,8 @@ def test_a_liar_steers_an_exact_session(kind, min_error):
 @pytest.mark.parametrize(
     ("kind", "max_errors"),
     [
-        ("mean", (1.9, 1.3)),
-        ("unweighted price", (1.9, 1.3)),
+        ("mean", (1.8, 1.3)),
+        ("unweighted price", (1.8, 1.3)),
         ("trimmed mean", (1.75, 1.4)),
         ("median", (2.3, 2.1)),
         ("weighted mean", (5.5, 5.35)),
@@ -120,23 +128,34 @@ def test_without_liars_a_figure_is_near_the_plain_one_in_the_first_and_the_third
         assert np.median(compute_errors(values, table.compute_statistic(kind))) <= max_error
 
 
-@pytest.mark.parametrize("factor", FORMAT_3_ERRORS_AFTER_MOVE)
-def test_means_are_nearly_as_accurate_as_in_format_3(factor):
-    """The persistent factors are the same in both formats, and would hide a small loss."""
+def compute_error_ratios(factor):
+    """Return the median and the 95th percentile of each period's errors, relative to those of format 3.
+
+    The persistent factors are the same in both formats, and would hide a small loss.
+    """
     table, topics = generate_table(), create_topics(16, persistent_noise=0)
     periods = [table] * 2 + [table.scale_costs(factor)] * 2
-    # Winsorizing the two most extreme members costs most on coarse segments: on a grid, and after a move.
-    limits = np.array(FORMAT_3_ERRORS + FORMAT_3_ERRORS_AFTER_MOVE[factor]) * [[1.13], [1.05], [1.75], [1.07]]
-    for period, limit in zip(periods, limits, strict=True):
-        errors = compute_errors(get_columns(run_table(topics, period), "mean"), period.compute_statistic())
-        np.testing.assert_array_less(np.quantile(errors, (0.5, 0.95)), limit)
+    errors = (
+        compute_errors(get_columns(run_table(topics, period), "mean"), period.compute_statistic())
+        for period in periods
+    )
+    quantiles = np.array([np.quantile(item, (0.5, 0.95)) for item in errors])
+    return quantiles / (FORMAT_3_ERRORS + FORMAT_3_ERRORS_AFTER_MOVE[factor])
+
+
+@pytest.mark.parametrize("factor", FORMAT_3_ERRORS_AFTER_MOVE)
+def test_means_are_as_accurate_as_in_format_3_except_in_the_period_of_a_move(factor):
+    """`open_bugs/test_released_limits.py` has the target for that period."""
+    assert np.all(
+        compute_error_ratios(factor).max(axis=1) < (1.04, 1.04, 1.04 if factor == 0.5 else 1.6, 1.04)
+    )
 
 
 @pytest.mark.parametrize("kind", ["mean", "unweighted price"])
-def test_a_first_period_is_nearly_as_accurate_as_in_format_3(kind):
+def test_a_first_period_is_as_accurate_as_in_format_3(kind):
     table = generate_table()
     values = run_seeds(64, table, kind, period_count=1, persistent_noise=0)
-    assert np.median(compute_errors(values, table.compute_statistic(kind))) <= 1.12 * FORMAT_3_ERRORS[0][0]
+    assert np.median(compute_errors(values, table.compute_statistic(kind))) <= 1.02 * FORMAT_3_ERRORS[0][0]
 
 
 @pytest.mark.parametrize("kind", ["weighted mean", "weighted price"])

@@ -35,7 +35,7 @@ def test_a_wide_range_does_not_distort_the_first_means_of_a_large_catalog(maximu
     means = get_columns(run_sessions(create_topics(SEED_COUNT), spec, create_submissions(costs)), "mean")
     errors = [compute_errors(row, costs.mean(axis=0) / 100) for row in means]
     assert min(map(len, errors)) > 1990
-    assert np.median(np.concatenate(errors)) < 2.3
+    assert np.median(np.concatenate(errors)) < 2
 
 
 def test_a_mean_in_a_coarse_step_of_a_huge_catalog_is_withheld_once():

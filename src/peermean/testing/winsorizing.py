@@ -34,24 +34,55 @@ class WinsorizedLane:
             min(0.3 * math.sqrt(self._count / 20), 0.7), np.interp(self._count, (8, 10), (0.41, 0.3))
         )
         min_trim = min(float(np.interp(self._count, (3, 5, 6, 7), (0, 1, 1.25, 2))), (count - 1) / 2)
-        shares, totals = self._trim(min_trim), self._located_fills.sum(axis=0)
-        inner_counts = np.clip(np.minimum(totals, count - totals) - min_trim, 0, 2)
-        inner_counts[core] = 0
-        radius = np.interp(count, (8, 11), (0.25, 0)) * (self._widths @ inner_counts) / count
-        distance = abs(self._integrate(totals / count) - self._integrate(shares))
-        shares += min(radius / max(distance, 1e-9), 1) * (totals / count - shares)
-        for trim in (max(min(limit, 0.28 * count), min_trim) for limit in (5, 12, count)):
-            trimmed = self._trim(trim)
-            center = self._integrate(trimmed)
-            radius = trim / count * half_width * max(abs(center), min_magnitude / 4)
-            if (distance := abs(self._integrate(shares) - center)) > radius:
-                shares = trimmed + radius / distance * (shares - trimmed)
+        self._min_magnitude, plain = min_magnitude / 4, self._located_fills.sum(axis=0) / count
+        smallest = self._trim(min_trim)
+        shares = self._restore_band(smallest, plain, 1.2 * half_width)
+        extra = self._bound_extra_shares(smallest, plain, min_trim)
+        if self._integrate(shares) < self._integrate(smallest):
+            extra = self._bound_extra_shares(1 - smallest, 1 - plain, min_trim)
+        shares = self._limit_distance(shares, smallest, float(self._widths @ extra))
+        move = abs(self._widths[core] @ (plain[core] - 0.5))
+        for trim, max_share, pulls in ((5, 0.5, (0.42, 0)), (12, 0.3, (1, 0.2)), (math.inf, 0.3, (1, 1))):
+            share = min(trim / count, max_share)
+            ratio = share * half_width * pulls[bool(core)]
+            minorities, slope = np.minimum(plain, 1 - plain), 1.9 / (1 + ratio)
+            floors = np.maximum(0.5 - 2 * slope * (0.25 - minorities**2), 0)
+            kept = np.minimum(
+                np.maximum(floors, slope * (minorities - trim / count)), np.minimum(smallest, 1 - smallest)
+            )
+            trimmed = np.where(plain < 0.5, kept, 1 - kept)
+            trimmed[core] = plain[core]
+            radius = ratio * self._compute_magnitude(trimmed) + 1.3 * share * move
+            shares = self._limit_distance(shares, trimmed, radius)
         self.mean, self.weight = self._integrate(shares), volumes.sum()
         if not math.isnan(volume_cap):
             self.weight = max(self.weight, volume_cap * self._count / 2)
             weights = volumes + (self.weight - volumes.sum()) / self._count
             shares[core] = weights @ fills[:, core] / self.weight
         self.weighted_mean = self._integrate(shares)
+
+    def _compute_magnitude(self, shares: FloatArray) -> float:
+        return max(abs(self._integrate(shares)), self._min_magnitude)
+
+    def _restore_band(self, trimmed: FloatArray, plain: FloatArray, half_width: float) -> FloatArray:
+        """Undo the trim within `half_width` of its mean."""
+        center, reach = self._integrate(trimmed), half_width * self._compute_magnitude(trimmed)
+        overlaps = np.diff(np.clip(self._knots, center - reach, center + reach))
+        shares: FloatArray = trimmed + overlaps / np.maximum(self._widths, 1e-9) * (plain - trimmed)
+        return shares
+
+    def _bound_extra_shares(self, trimmed: FloatArray, plain: FloatArray, removed: float) -> FloatArray:
+        """Return how far each share can exceed `trimmed` within the bound on one member's shift."""
+        count = max(len(self._located_fills), 1)
+        ramps = 2 * (plain * count - removed) / max(count - 1, 1)
+        limits = np.minimum(ramps, plain + (1 + np.minimum(plain, 1 - plain)) / (2 * count))
+        extra: FloatArray = 0.95 * np.maximum(np.minimum(limits, 1) - trimmed, 0)
+        extra[self._core] = 0
+        return extra
+
+    def _limit_distance(self, shares: FloatArray, target: FloatArray, radius: float) -> FloatArray:
+        distance = abs(self._integrate(shares) - self._integrate(target))
+        return target + radius / distance * (shares - target) if distance > radius else shares
 
     def _compute_quantile(self, shares: FloatArray, above: float) -> float:
         return self._integrate(np.interp(shares, (above - 0.15, above + 0.15), (0, 1)))

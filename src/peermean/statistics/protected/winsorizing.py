@@ -7,29 +7,34 @@ segment, and multiplies the rest so that a large minority counts in full. Two pr
   beyond all honest costs.
 - A trim does not depend on the costs, and one more member changes a segment's share by at most `2 / count`.
 
-The mean is that of the smallest trim, limited to an interval around the mean of each larger one. A median of
-three values moves no more than they do, so the limits keep both properties, and larger cartels gain little.
-On a thin lane the smallest trim discards most members, so the mean first returns a little to the plain one.
+Where the smallest trim changes a share by less, the slack gives an interval in which any mean has both
+properties. The mean that trims only beyond a band is limited to that, and then to an interval around the mean
+of each larger trim. A median of three values moves no more than they do, so larger cartels gain little.
 """
 
 import numpy as np
 
-from peermean.crypto.modular import INPUT_FLOAT_MATRIX, INPUT_FLOATS, INTEGER, compile_kernel
+from peermean.crypto.modular import INPUT_FLOAT_MATRIX, INPUT_FLOATS, INTEGER, compile_inline, compile_kernel
 from peermean.statistics.protected.bands import compute_half_widths
 from peermean.statistics.protected.knots import LaneClass, add_rows
 from peermean.statistics.spec import FloatArray
 from peermean.statistics.vector.columns import LIAR_BOUND_COUNT
 
-# With this share, one member changes a segment's share by (1 - 0.28) / (1 - 2 * 0.28) = 1.64 over the count.
-# The interval around that mean grows with it, which multiplies the change by at most 1.2.
-MAX_TRIMMED_SHARE = 0.28
-_TRIMMED_COUNTS = (5, 12, np.inf)
 # The smallest trim, by the number of contributors.
 _MIN_TRIMMED_COUNTS = np.array([0, 0, 0, 0, 0.5, 1, 1.25, LIAR_BOUND_COUNT])
-# Up to 8 contributors, this much more than `_RECOVERY_SLOPE` still keeps the bound. At 11 it has fallen to 0.
-_THIN_SLOPE, _MAX_THIN_COUNT, _THIN_RAMP_COUNT = 0.25, 11, 3
-# The rest of a minority is multiplied by at least this.
-_RECOVERY_SLOPE = 2
+# The members of each larger trim, and the largest share of the lane that they count as. They may pull as if
+# they were this many half-widths away, on a grid and on a band, whose core already counts them at its edge.
+_LARGER_TRIMS = np.array([(5, 0.5, 0.42, 0), (12, 0.3, 1, 0.2), (np.inf, 0.3, 1, 1)])
+# They may also pull by this multiple of the market's move: the distance of a core's mean from its middle.
+_MOVE_FACTOR = 1.3
+# One more member changes a segment's share by at most this, over the count.
+_MAX_SLOPE = 2
+# A larger trim's slope is lower, because its radius also grows with the count.
+_LARGER_TRIM_SLOPE = 1.9
+# With all of the smallest trim's slack, two groups would reach that slope exactly.
+_SLACK_SHARE = 0.95
+# That slack undoes the trim within this many half-widths of its mean.
+_REACH = 1.2
 # A minimum magnitude can be 4 interquartile ranges, which a member also changes. This much of it counts.
 _MAGNITUDE_SHARE = 0.25
 
@@ -46,57 +51,114 @@ def winsorize_segments(
     The rows of the core stay as they are.
     """
     core, counts = lane_class.format.core, total_counts - cancelled_counts
-    half_widths = compute_half_widths(total_counts)
     min_counts = np.minimum(
         _MIN_TRIMMED_COUNTS.take(total_counts.astype(np.int64), mode="clip"), (counts - 1) / 2
     )
-    winsorized = _trim_segments(counts, segments, min_counts, core.start, core.stop)
-    means = lane_class.integrate_shares(winsorized / counts)
-    radii = _compute_thin_radii(lane_class, counts, segments, min_counts)
-    distances = lane_class.integrate_shares(segments / counts) - means
-    plain_shares = np.minimum(radii / np.maximum(np.abs(distances), 1e-9), 1)
-    winsorized += plain_shares * (segments - winsorized)
-    means += plain_shares * distances
-    for max_count in _TRIMMED_COUNTS:
-        trimmed_counts = np.maximum(np.minimum(max_count, MAX_TRIMMED_SHARE * counts), min_counts)
-        trimmed = _trim_segments(counts, segments, trimmed_counts, core.start, core.stop)
-        centers = lane_class.integrate_shares(trimmed / counts)
-        # The trimmed members may pull as if they were at the edge of a band.
-        radii = (
-            trimmed_counts
-            / counts
-            * half_widths
-            * np.maximum(np.abs(centers), _MAGNITUDE_SHARE * min_magnitudes)
-        )
-        trim_shares = 1 - radii / np.maximum(np.abs(means - centers), radii)
-        winsorized += trim_shares * (trimmed - winsorized)
-        means += trim_shares * (centers - means)
+    rows = lane_class.core_rows
+    moves = (
+        np.abs(add_rows((segments[rows] / counts - 0.5) * lane_class.widths[rows])) if core else 0 * counts
+    )
+    columns = counts, min_counts, compute_half_widths(total_counts), _MAGNITUDE_SHARE * min_magnitudes, moves
+    winsorized = _winsorize_lanes(lane_class.knots, segments, *columns, core.start, core.stop)
     scaled: FloatArray = winsorized * (total_counts / counts)
     return scaled
 
 
-def _compute_thin_radii(
-    lane_class: LaneClass, counts: FloatArray, segments: FloatArray, trimmed_counts: FloatArray
-) -> FloatArray:
-    """Return how far the mean may return to the plain one. Only segments between honest costs add to that."""
-    inner_counts = np.clip(np.minimum(segments, counts - segments) - trimmed_counts, 0, LIAR_BOUND_COUNT)
-    inner_counts[lane_class.core_rows] = 0
-    factors = _THIN_SLOPE * np.clip((_MAX_THIN_COUNT - counts) / _THIN_RAMP_COUNT, 0, 1)
-    radii: FloatArray = factors * add_rows(inner_counts * lane_class.widths) / counts
-    return radii
+@compile_inline
+def _compute_max_count(side_count: float, trimmed: float, count: float, min_trim: float) -> float:
+    """Return the most that `side_count` members on one side of a segment may count, at least `trimmed`.
+
+    One member earlier, the other side's limit left this side at most `2 / (count - 1)` less of the lane.
+    """
+    ramp = _MAX_SLOPE * count / max(count - 1, 1.0) * (side_count - min_trim)
+    slack = (1 + min(side_count, count - side_count) / count) / 2
+    return trimmed + _SLACK_SHARE * max(min(ramp, side_count + slack, count) - trimmed, 0.0)
 
 
-@compile_kernel(INPUT_FLOATS, INPUT_FLOAT_MATRIX, INPUT_FLOATS, INTEGER, INTEGER)
-def _trim_segments(
-    counts: FloatArray, segments: FloatArray, trimmed_counts: FloatArray, core_start: int, core_stop: int
+@compile_inline
+def _compute_min_share(share: float, max_slope: float) -> float:
+    """Return the least that a minority's `share` can count, if half of the members count as half.
+
+    One more member raises the share by `(1 - share) / count`, so the curve can be steepest at a half.
+    """
+    return max(0.5 - 2 * max_slope * (0.25 - share * share), 0.0)
+
+
+@compile_inline
+def _add_products(first: FloatArray, second: FloatArray, length: int) -> float:
+    total = 0.0
+    for index in range(length):
+        total += first[index] * second[index]
+    return total
+
+
+@compile_inline
+def _mix_counts(kept: FloatArray, target: FloatArray, length: int, distance: float, radius: float) -> None:
+    """Move `kept`, whose mean is at `distance` from that of `target`, to within `radius` of it."""
+    if abs(distance) > radius:
+        for index in range(length):
+            kept[index] = target[index] + radius / abs(distance) * (kept[index] - target[index])
+
+
+@compile_kernel(INPUT_FLOAT_MATRIX, INPUT_FLOAT_MATRIX, *[INPUT_FLOATS] * 5, INTEGER, INTEGER)
+def _winsorize_lanes(
+    knots: FloatArray,
+    segments: FloatArray,
+    counts: FloatArray,
+    min_trims: FloatArray,
+    half_widths: FloatArray,
+    min_magnitudes: FloatArray,
+    moves: FloatArray,
+    core_start: int,
+    core_stop: int,
 ) -> FloatArray:
-    slopes = np.maximum(_RECOVERY_SLOPE, counts / (counts - 2 * trimmed_counts))
-    trimmed = np.empty(segments.shape)
-    for row in range(len(segments)):
-        is_outer = not core_start <= row < core_stop
-        for lane in range(len(counts)):
-            count, total = counts[lane], segments[row, lane]
-            minority = min(total, count - total)
-            moved = max(minority - max(slopes[lane] * (minority - trimmed_counts[lane]), 0.0), 0.0)
-            trimmed[row, lane] = total + np.copysign(moved * is_outer, total - count / 2)
-    return trimmed
+    winsorized, rows = segments.copy(), np.empty(len(segments), np.int64)
+    # For each outer segment with a minority: its size, what one member of it adds to the mean, and its size
+    # in the smallest trim, in a larger one and in the result.
+    minorities, effects, smallest, trimmed, kept = np.empty((5, len(segments)))
+    for lane, count in enumerate(counts):
+        min_trim, half_width, length, origin = min_trims[lane], half_widths[lane], 0, knots[0, lane]
+        slope = max(_MAX_SLOPE, count / (count - 2 * min_trim))
+        for row in range(len(segments)):
+            total, effect = segments[row, lane], (knots[row + 1, lane] - knots[row, lane]) / count
+            if core_start <= row < core_stop or not 0 < total < count:
+                origin += effect * total
+                continue
+            is_above = total < count / 2
+            origin += 0 if is_above else effect * count
+            minority = total if is_above else count - total
+            rows[length], minorities[length], effects[length] = row, minority, effect if is_above else -effect
+            smallest[length] = min(minority, slope * max(minority - min_trim, 0.0))
+            length += 1
+
+        center = origin + _add_products(effects, smallest, length)
+        reach, lower, upper = _REACH * half_width * max(abs(center), min_magnitudes[lane]), 0.0, 0.0
+        for index in range(length):
+            minority, size, start = minorities[index], smallest[index], knots[rows[index], lane]
+            stop = knots[rows[index] + 1, lane]
+            overlap = max(min(stop, center + reach) - max(start, center - reach), 0.0)
+            kept[index] = size + overlap / max(stop - start, 1e-9) * (minority - size)
+            rise = effects[index] * (_compute_max_count(minority, size, count, min_trim) - size)
+            fall = effects[index] * (
+                count - _compute_max_count(count - minority, count - size, count, min_trim) - size
+            )
+            lower, upper = lower + min(rise, fall), upper + max(rise, fall)
+        distance = origin + _add_products(effects, kept, length) - center
+        _mix_counts(kept, smallest, length, distance, upper if distance > 0 else -lower)
+
+        for trim, max_share, grid_pull, band_pull in _LARGER_TRIMS:
+            share = min(trim / count, max_share)
+            ratio = share * half_width * (band_pull if core_stop else grid_pull)
+            # The radius grows with the center, which multiplies the center's change.
+            slope = _LARGER_TRIM_SLOPE / (1 + ratio)
+            for index in range(length):
+                min_size = count * _compute_min_share(minorities[index] / count, slope)
+                trimmed[index] = min(max(min_size, slope * (minorities[index] - trim)), smallest[index])
+            center = origin + _add_products(effects, trimmed, length)
+            radius = ratio * max(abs(center), min_magnitudes[lane]) + share * _MOVE_FACTOR * moves[lane]
+            _mix_counts(kept, trimmed, length, origin + _add_products(effects, kept, length) - center, radius)
+
+        for index in range(length):
+            is_above = segments[rows[index], lane] < count / 2
+            winsorized[rows[index], lane] = kept[index] if is_above else count - kept[index]
+    return winsorized
