@@ -20,7 +20,10 @@ def test_source_is_asked_again_only_after_its_reply_has_arrived():
         request_times.append(simulation.now_seconds)
         source.host.send_frame(MEMBER, useless_reply)
 
-    fetcher = KeyedFetcher(node.engine.services, send_reply)
+    services = node.engine.services
+    fetcher = KeyedFetcher(
+        services.host, services.clock, services.delivery_tracker, services.can_reach, send_reply
+    )
     node.execute(node.host, lambda: fetcher.fetch_key("key", [SOURCE], is_required=True))
     for _ in range(30 * REPLY_SECONDS):
         simulation.run_for(0.1)

@@ -9,9 +9,10 @@ from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
+from peermean.protocol.core.host import Host
 from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS
-from peermean.protocol.delivery.receipts import Recipients
-from peermean.protocol.services import Services
+from peermean.protocol.delivery.receipts import DeliveryTracker, Recipients
+from peermean.protocol.liveness.clock import Clock
 
 Key = TypeVar("Key", bound=Hashable)
 
@@ -46,11 +47,18 @@ class _Fetch:
 class KeyedFetcher(Generic[Key]):
     """Calls `send_request(peer, keys)` until `cancel_key`. The caller validates the replies."""
 
-    def __init__(self, services: Services, send_request: Callable[[int, list[Key]], None]) -> None:
-        self._host = services.host
-        self._clock = services.clock
-        self._can_reach = services.can_reach
-        self._tracker = services.delivery_tracker
+    def __init__(
+        self,
+        host: Host,
+        clock: Clock,
+        tracker: DeliveryTracker,
+        can_reach: Callable[[int], bool],
+        send_request: Callable[[int, list[Key]], None],
+    ) -> None:
+        self._host = host
+        self._clock = clock
+        self._tracker = tracker
+        self._can_reach = can_reach
         self._send_request = send_request
         self._fetches: dict[Key, _Fetch] = {}
         self._is_scheduled = False

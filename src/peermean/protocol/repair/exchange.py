@@ -71,7 +71,9 @@ class Provider(NamedTuple):
 class Exchange:
     def __init__(self, context: EntryContext) -> None:
         services = self._services = context.services
-        self.fetcher = KeyedFetcher(services, self._send_request)
+        self.fetcher = KeyedFetcher(
+            services.host, services.clock, services.delivery_tracker, services.can_reach, self._send_request
+        )
         self.providers: dict[Kind, Provider] = {}
         self._context = context
         self._decoders: dict[Kind, msgspec.msgpack.Decoder[Any]] = {}

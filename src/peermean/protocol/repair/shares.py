@@ -49,7 +49,13 @@ class _Requirement:
 class ShareRepair:
     def __init__(self, entry: EntryComponent, exchange: Exchange) -> None:
         services = self._services = entry.services
-        self.fetcher = KeyedFetcher(services, self._request_offsets)
+        self.fetcher = KeyedFetcher(
+            services.host,
+            services.clock,
+            services.delivery_tracker,
+            services.can_reach,
+            self._request_offsets,
+        )
         self.fraud = FraudRecovery(entry, exchange, self._handle_valid_share)
         self.lost_shares = LostShareRecovery(entry, exchange, self._is_required, self._handle_recovered_share)
         self._entry = entry
