@@ -3,7 +3,7 @@
 import argparse
 import gc
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 
 import numpy as np
 
@@ -11,7 +11,6 @@ from peermean.testing.resources import CostModel, Resources
 from peermean.testing.summation_network import SummationNetwork
 
 CORES_PER_MACHINE = 8
-FREEZE_TO_MANIFEST_SECONDS = 0.5
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -25,6 +24,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--max-delay-ms", type=float, default=5, help="a hop takes 0.2 to 1 times this")
     parser.add_argument("--paused-share", type=float, default=0)
     parser.add_argument("--pause-after-ms", type=float, default=0, help="0 means before the freeze")
+    parser.add_argument("--late-report-share", type=float, default=0.1, help="of the running holders")
     parser.add_argument("--members-per-core", type=int, default=0, help="0 means that jobs take no time")
     return parser.parse_args()
 
@@ -51,10 +51,12 @@ def main() -> None:
         resources=create_resources(arguments),
     )
     simulation = network.simulation
+    peers: defaultdict[int, set[int]] = defaultdict(set)
     frame_counts: Counter[int] = Counter()
     byte_counts: Counter[int] = Counter()
 
     def count_frame(source: int, destination: int, frame: bytes) -> None:
+        peers[source].add(destination)
         frame_counts[source] += 1
         byte_counts[source] += len(frame)
 
@@ -67,8 +69,7 @@ def main() -> None:
     started_at_processor_seconds = time.process_time()
     if not arguments.pause_after_ms:
         pause_members()
-    network.poll_sources()
-    simulation.run_for(FREEZE_TO_MANIFEST_SECONDS)
+    network.record_reporters(arguments.late_report_share)
     started_at_seconds = simulation.now_seconds
     if arguments.pause_after_ms:
         network.start_members()
@@ -79,13 +80,13 @@ def main() -> None:
     processor_seconds = time.process_time() - started_at_processor_seconds
     finish_times = [network.get_engine(key).finished_at_seconds for key in simulation.list_live_members()]
     percentiles = 1000 * (np.percentile(finish_times, [50, 99, 100]) - started_at_seconds)
-    counter_names = ("failed_groups", "payload_hedges", "share_hedges", "decodings")
+    counter_names = ("failed_groups", "payload_hedges", "share_hedges", "decodings", "split_sessions")
     print(
         "p50/p99/max ms: {:.0f}/{:.0f}/{:.0f};".format(*percentiles),
         f"mean KB: {byte_counts.total() // arguments.members // 1000};",
         f"max KB: {max(byte_counts.values()) // 1000};",
         f"mean/max frames: {frame_counts.total() // arguments.members}/{max(frame_counts.values())};",
-        f"max links: {max(len(simulation.list_peers(member)) for member in range(arguments.members))};",
+        f"max links: {max(map(len, peers.values()))};",
         f"CPU ms per member, with the simulator: {1000 * processor_seconds / arguments.members:.1f};",
         *(f"{name}: {network.sum_counter(f'summation_{name}')}" for name in counter_names),
     )

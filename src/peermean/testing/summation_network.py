@@ -25,6 +25,7 @@ from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.context import EntryContext
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.entry.running_sums import RunningSums
+from peermean.protocol.summation.bundles import DecidedSession
 from peermean.protocol.summation.component import SummationComponent
 from peermean.statistics.layout import BLINDING_GROUP, ExactLayout
 from peermean.statistics.spec import decode_spec
@@ -85,6 +86,7 @@ class SummationNetwork:
         engines: dict[int, Any] = dict.fromkeys(range(member_count), partial(SummationEngine, self))
         self.simulation = Simulation(member_count, seed, cheaters=engines, **simulation_options)
         self.assignment = self.simulation.roster.shard_assignment
+        self.reporters = frozenset(range(member_count))
         self.inputs: dict[int, FieldVector] = {}
         for rank, member in enumerate(self.simulation.random.sample(range(member_count), INPUT_COUNT)):
             submission = market.get_submission(member)
@@ -122,16 +124,18 @@ class SummationNetwork:
         shard_index, shares = self.sharings[session_id][sharing_id]
         return {index: shares[index] for index in self.assignment.shards[shard_index].share_indexes[member]}
 
-    def poll_sources(self) -> None:
-        """Do on every member what the freeze does."""
-        for member in range(len(self.simulation.nodes)):
-            self.run_on_member(member, SummationComponent.poll_sources)
+    def record_reporters(self, missed_share: float = 0.0) -> None:
+        """Do what the snapshots do. Their proposers miss `missed_share` of the live members."""
+        live_members = list(self.simulation.list_live_members())
+        count = round((1 - missed_share) * len(live_members))
+        self.reporters = frozenset(self.simulation.random.sample(live_members, count))
 
     def start_members(self, members: Iterable[int] | None = None, has_shares: bool = True) -> None:
         """Give the final manifest to `members`, by default to all."""
 
         def start_sessions(component: SummationComponent) -> None:
-            component.start_sessions(SLOT_NUMBER, list(self.sessions.values()))
+            sessions = [DecidedSession(session, self.reporters) for session in self.sessions.values()]
+            component.start_sessions(SLOT_NUMBER, sessions)
             if has_shares:
                 for session_id in self.session_ids:
                     self.complete_repair(session_id, component)

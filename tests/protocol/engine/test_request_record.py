@@ -78,10 +78,10 @@ def test_member_that_counts_twice_is_reported(network, monkeypatch, is_planted):
 def test_shifted_sum_is_reported(network, monkeypatch):
     open_stage = LaneStages.open_stage
 
-    def open_shifted_stage(stages, masked_total, masks):
-        shifted_masks = masks.copy()
-        shifted_masks[-1] -= stages.stage
-        return open_stage(stages, masked_total, shifted_masks)
+    def open_shifted_stage(stages, values):
+        shifted_values = values.copy()
+        shifted_values[-1] += stages.stage
+        return open_stage(stages, shifted_values)
 
     open_session(network)
     monkeypatch.setattr(LaneStages, "open_stage", open_shifted_stage)

@@ -6,6 +6,7 @@ from itertools import product
 import pytest
 
 from peermean.protocol.summation.frames import TOTALS_KEY, Kind, SummationPayloads, SummationUpdate
+from peermean.protocol.summation.topology import list_standing_peers
 from peermean.testing.resources import CostModel, Resources
 from peermean.testing.summation_network import SummationNetwork
 from tests.protocol.summation import cheaters
@@ -13,10 +14,11 @@ from tests.protocol.summation import cheaters
 STEPS = [
     (Kind.SUM_SHARE, 0),
     (Kind.STATE, 0),
-    (Kind.STATE, 1),
+    (Kind.UNMASKED, 0),
     (Kind.MASK_SHARE, 1),
     (Kind.MASKS, 1),
     (Kind.TOTALS, 0),
+    (Kind.UNMASKED, 1),
 ]
 
 
@@ -148,16 +150,24 @@ def test_groups_that_are_absent_at_the_freeze_cost_no_timeout():
     for shard_index, group_index in ((0, 0), (1, 3)):
         for member in network.assignment.shards[shard_index].groups[group_index][:3]:
             network.simulation.pause(member)
-    network.poll_sources()
-    network.simulation.run_for(0.5)
+    network.record_reporters()
     network.start_members()
     network.check_totals(timeout_seconds=0.08)  # No timer can expire in this time.
-    assert network.sum_counter("summation_failed_groups") > 0
+    assert network.sum_counter("summation_failed_groups") == 0
+
+
+def poll_holders(network):
+    def poll_peers(component):
+        peers = list_standing_peers(network.assignment, component.services.own_index)
+        component._exchange.poll_peers(sorted(peers), 0)
+
+    for member in range(len(network.simulation.nodes)):
+        network.run_on_member(member, poll_peers)
 
 
 def test_poll_that_a_link_loss_has_dropped_excludes_nobody():
     network = SummationNetwork(40)
-    network.poll_sources()
+    poll_holders(network)
     for member in range(1, 40):
         network.simulation.reset_link(0, member)
     network.simulation.run_for(2)
@@ -190,7 +200,7 @@ def record_updates(network):
 def test_polls_that_cross_need_no_replies():
     network = SummationNetwork(40)
     updates = record_updates(network)
-    network.poll_sources()
+    poll_holders(network)
     network.simulation.run_for(1)
     assert updates
     assert len(updates) == len({(source, destination) for source, destination, _ in updates})
@@ -202,6 +212,7 @@ def test_polls_that_cross_need_no_replies():
 def test_subscription_before_the_manifest_is_answered_after_it():
     network = SummationNetwork(72, session_count=16, lane_count=2000)
     late_member = network.assignment.shards[1].groups[0][0]
+    network.reporters -= {late_member}
     updates = record_updates(network)
     network.start_members(set(range(72)) - {late_member})
     network.simulation.run_for(0.05)

@@ -1,8 +1,8 @@
 """One member's traffic for all sessions: shared frames, and which peers are not worth waiting for.
 
 A value can be late for a good reason, such as a repair, so no timer runs against a peer that replies.
-A member polls its sources before the manifest, so it knows the absent ones when that arrives. It polls an
-awaited source again after a silence, which finds later failures while the value is still being computed.
+The manifest lists the holders that were running at the close, so only the others must acknowledge a
+subscription. An awaited source is polled after a silence, which finds later failures.
 
 A false failure makes further members decode, so under overload it would cause more of them. Frames therefore
 overtake the queued jobs, and a peer must be much slower than most to have failed.
@@ -15,6 +15,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from itertools import filterfalse
 
 from peermean.protocol.core.timeouts import (
     MIN_UPLINK_BYTES_PER_SECOND,
@@ -35,6 +36,8 @@ from peermean.protocol.summation.frames import (
 
 JOB_PRIORITY = 0
 FLUSH_PRIORITY = JOB_PRIORITY - 1
+IDLE_PRIORITY = 2**62
+"""After the work on the manifest."""
 MAX_FRAME_BYTES = 2**20
 """A frame ends with the payload that exceeds this size."""
 SMALL_BATCH_BYTES = 2**15
@@ -58,9 +61,13 @@ class BatchTimer:
     In a small roster a member holds many share indexes, and the caller scales `vector_bytes` accordingly.
     """
 
-    def __init__(self, clock: Clock, slot_number: int, vector_bytes: float) -> None:
+    def __init__(
+        self, clock: Clock, slot_number: int, vector_bytes: float, reporters: frozenset[int]
+    ) -> None:
         self.clock = clock
         self.slot_number = slot_number
+        self.reporters = reporters
+        """The holders that were running at the close."""
         self.is_small = vector_bytes <= SMALL_BATCH_BYTES
         self.is_large = vector_bytes >= LARGE_BATCH_BYTES
         self.started_at_seconds = clock.get_seconds()
@@ -100,8 +107,6 @@ class PeerRecord:
     """When its latest digest arrived, or a later request for a payload left."""
     reply_seconds: float = 0.0
     """The delay of its latest acknowledgement."""
-    subscribed_at_seconds: float = -math.inf
-    """The start of the latest batch for which this member has subscribed to it."""
     is_request_in_flight: bool = False
     """Whether a request for a reply has left since its last frame, and since the last link loss."""
     is_silent: bool = False
@@ -136,14 +141,13 @@ class Exchange:
         """Those whose request for a reply has arrived since the last update to them."""
 
     def send_subscription(self, peer: int, subscription: Subscription, timer: BatchTimer) -> None:
-        """Only a large batch is worth an acknowledgement of each. Otherwise a poll follows a silence."""
+        """A peer that is known to run need not acknowledge it. A poll follows a silence."""
         record = self.peers[peer]
-        record.subscribed_at_seconds = timer.started_at_seconds
         outbox = self._queue_update(peer)
         outbox.subscriptions.append(subscription)
         if subscription.needs_payload:
             record.upload_since_seconds = self.services.clock.get_seconds()
-        if not self.has_responded(peer, timer):
+        if not self.is_known_to_run(peer, timer):
             is_sole_source = subscription.needs_payload and subscription.key.kind not in SHARE_KINDS
             outbox.needs_reply |= timer.is_large or is_sole_source
 
@@ -185,9 +189,11 @@ class Exchange:
             upload_seconds = record.heard_at_seconds - record.upload_since_seconds
             self.max_upload_seconds = max(self.max_upload_seconds or 0.0, upload_seconds)
 
-    def estimate_upload_seconds(self) -> float:
-        """Return how long a payload may follow its digest, given the earlier ones."""
-        return math.inf if self.max_upload_seconds is None else UPLOAD_GROWTH_FACTOR * self.max_upload_seconds
+    def estimate_upload_seconds(self, timer: BatchTimer) -> float:
+        """Return how long a payload may follow its digest, given the earlier payloads or else steps."""
+        if self.max_upload_seconds is None:
+            return min(ALLOWANCE_SHARE * timer.get_elapsed_seconds(), timer.upload_seconds)
+        return min(UPLOAD_GROWTH_FACTOR * self.max_upload_seconds, timer.upload_seconds)
 
     def clear_records(self) -> None:
         self.peers.clear()
@@ -222,6 +228,8 @@ class Exchange:
             (LARGE_BATCH_POLL_FACTOR if timer.is_large else 1) * timer.reply_timeout_seconds,
             min(POLL_INTERVAL_SHARE * timer.get_elapsed_seconds(), PROBE_INTERVAL_SECONDS),
         )
+        if timer.get_elapsed_seconds() < interval_seconds:
+            peers = filterfalse(timer.reporters.__contains__, peers)
         if timer.get_elapsed_seconds() >= timer.hedge_seconds:
             self.poll_peers(peers, interval_seconds)
 
@@ -260,6 +268,9 @@ class Exchange:
         record = self.peers[peer]
         return record.slot_number >= timer.slot_number or record.heard_at_seconds >= timer.started_at_seconds
 
+    def is_known_to_run(self, peer: int, timer: BatchTimer) -> bool:
+        return peer in timer.reporters or self.has_responded(peer, timer)
+
     def has_failed(self, peer: int, timer: BatchTimer) -> bool:
         """Return whether other sources should replace `peer`. A wrong answer costs only bytes or time."""
         record = self.peers[peer]
@@ -277,8 +288,7 @@ class Exchange:
         now_seconds, elapsed_seconds = clock.get_seconds(), timer.get_elapsed_seconds()
         delays = [
             elapsed_seconds
-            if record.slot_number < timer.slot_number
-            and record.subscribed_at_seconds >= timer.started_at_seconds
+            if record.slot_number < timer.slot_number and record.heard_at_seconds >= timer.started_at_seconds
             else max(record.reply_seconds, now_seconds - record.awaited_since_seconds)
             for record in self.peers.values()
         ]

@@ -1,4 +1,7 @@
-"""The keys of a session's values, and the frames in which all sessions exchange them."""
+"""The keys of a bundle's values, and the frames in which all bundles exchange them.
+
+Each `session_id` is the ID of a bundle, which for a single session is that session's.
+"""
 
 from enum import IntEnum
 from typing import NamedTuple
@@ -14,12 +17,13 @@ class Kind(IntEnum):
     MASK_SHARE = 2
     MASKS = 3
     TOTALS = 4
+    UNMASKED = 5
 
 
 class Key(NamedTuple):
     kind: Kind
     step: int = 0
-    """The round of a `STATE`, or the stage of a `MASK_SHARE` or of `MASKS`."""
+    """The round of a `STATE`, or the stage of a `MASK_SHARE`, of `MASKS` or of `UNMASKED`."""
     block: int = 0
     """The shard of a `SUM_SHARE`, or the block of shards that has a `STATE`."""
 
@@ -65,3 +69,10 @@ class SummationPayloads(BaseFrame, tag=241, frozen=True):
 
     slot_number: int
     payloads: list[Payload]
+
+
+class BundleStall(BaseFrame, tag=242, frozen=True):
+    """The sender has split the bundle, or else it has the shares of only some of its sessions."""
+
+    bundle_id: bytes
+    is_split: bool

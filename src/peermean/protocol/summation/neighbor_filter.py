@@ -43,7 +43,7 @@ class NeighborFilter(Receiver):
     ) -> None:
         super().__init__(context, key)
         self._services = context.exchange.services
-        self._groups = context.topology.list_groups(key, context.replica_group_index)
+        self._groups = context.list_groups(key)
         self._on_value = on_value
         self._on_exhausted = on_exhausted
         self._failed_group_count = 0
@@ -55,6 +55,8 @@ class NeighborFilter(Receiver):
         self._accepted_digest: bytes | None = None
         self._first_digest_at_seconds = self._spread_seconds = 0.0
         """The spread lasts from the first digest to the latest one, and ends with the accepted one."""
+        self._upload_seconds = 0.0
+        """How long a payload may follow the accepted digest."""
         self._payload_sources: dict[int, float] = {}
         """The peers that were asked for the payload, with the start of each one's hedge."""
         self._canceled_sources: set[int] = set()
@@ -76,6 +78,7 @@ class NeighborFilter(Receiver):
         self._spread_seconds = now_seconds - self._first_digest_at_seconds
         if self._has_quorum(peer, digest):
             self._accepted_digest = digest
+            self._upload_seconds = self._exchange.estimate_upload_seconds(self._timer)
             self._payload_sources = dict.fromkeys(self._payload_sources, now_seconds)
             self._deliver_value()
 
@@ -192,15 +195,19 @@ class NeighborFilter(Receiver):
             self._subscribe_to_peer(peer, needs_payload=False)
 
     def _is_payload_expected(self, peer: int) -> bool:
-        if peer in self._payloads or not self._exchange.has_responded(peer, self._timer):
+        if peer in self._payloads or not self._exchange.is_known_to_run(peer, self._timer):
             return False
-        max_allowance_seconds = SPREAD_FACTOR * self._spread_seconds
-        if peer in self._digests:
-            max_allowance_seconds = self._exchange.estimate_upload_seconds()
-        if self._timer.has_hedge_expired(self._payload_sources[peer], max_allowance_seconds):
+        since_seconds = self._payload_sources[peer]
+        if peer in self._digests:  # Its replies wait behind the payload, so its silence means nothing.
+            timeout_seconds = self._timer.hedge_seconds + self._upload_seconds
+            is_late = self._timer.clock.get_seconds() - since_seconds > timeout_seconds
+            has_failed = self._exchange.peers[peer].has_lied
+        else:
+            is_late = self._timer.has_hedge_expired(since_seconds, SPREAD_FACTOR * self._spread_seconds)
+            has_failed = self._has_failed(peer)
+        if is_late:
             self._exchange.record_overdue_payload(peer)
-            return False
-        return not self._has_failed(peer)
+        return not (is_late or has_failed)
 
     def _report_exhaustion(self) -> None:
         if not self._is_exhausted:

@@ -26,6 +26,10 @@ class Publisher:
     def list_subscribed_keys(self) -> list[Key]:
         return list(self._subscribers)
 
+    def list_subscribers(self) -> list[int]:
+        """Return the peers that wait for an unpublished value."""
+        return sorted(set().union(*self._subscribers.values()))
+
     def add_subscriber(self, peer: int, key: Key, needs_payload: bool) -> None:
         if key in self._payloads:
             self._send_value(peer, key, needs_payload)

@@ -4,6 +4,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from peermean.membership.shards import Group
 from peermean.protocol.summation.exchange import BatchTimer, Exchange
 from peermean.protocol.summation.frames import Key, Payload, Subscription
 from peermean.protocol.summation.topology import Topology
@@ -12,11 +13,20 @@ from peermean.protocol.summation.topology import Topology
 @dataclass(frozen=True)
 class SessionContext:
     session_id: bytes
+    """The ID of the bundle."""
     exchange: Exchange
     topology: Topology
     timer: BatchTimer
     replica_group_index: int
-    """The group of each shard that computes the session's values unless it fails."""
+    """From this index on, the first group of each shard with 6 `reporters` computes the values."""
+    reporters: frozenset[int]
+    """The holders that the manifest lists as running. Every member has the same set."""
+
+    def list_groups(self, key: Key) -> list[Group]:
+        return self.topology.list_groups(key, self.replica_group_index, self.reporters)
+
+    def get_replicas(self, key: Key) -> Group:
+        return self.list_groups(key)[0]
 
 
 class Receiver(ABC):

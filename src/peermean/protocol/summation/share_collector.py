@@ -13,7 +13,7 @@ from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.crypto.sharing.opening import ShareDecoder
 from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, READ_QUORUM, ROW_COUNT
 from peermean.decoding import ProtocolViolationError
-from peermean.membership.shards import Shard
+from peermean.membership.shards import Group, Shard
 from peermean.protocol.summation.frames import Key, Kind, Payload
 from peermean.protocol.summation.receiver import Receiver, SessionContext
 from peermean.protocol.summation.topology import order_holders
@@ -36,16 +36,19 @@ def select_sources(shard: Shard, holders: Iterable[int], row_count: int) -> list
     return sources
 
 
-def list_push_sources(context: SessionContext, shard: Shard, replica: int) -> Iterable[int]:
-    """Return the holders that send their sum shares to `replica` unasked. The others send digests."""
+def list_push_sources(context: SessionContext, key: Key, replica: int) -> Iterable[int]:
+    """Return the holders that send their shares `key` to `replica` unasked. The others send digests."""
+    shard = context.topology.select_shard(key)
     if context.timer.is_small:
         return shard.share_indexes
-    return _select_default_sources(shard, replica, context.replica_group_index)
+    return _select_default_sources(shard, replica, context.get_replicas(key), context.reporters)
 
 
-@lru_cache(maxsize=1024)
-def _select_default_sources(shard: Shard, replica: int, replica_group_index: int) -> frozenset[int]:
-    return frozenset(select_sources(shard, order_holders(shard, replica, replica_group_index), ROW_COUNT))
+@lru_cache(maxsize=128)
+def _select_default_sources(
+    shard: Shard, replica: int, replicas: Group, reporters: frozenset[int]
+) -> frozenset[int]:
+    return frozenset(select_sources(shard, order_holders(shard, replica, replicas, reporters), ROW_COUNT))
 
 
 class ShareCollector(Receiver):
@@ -57,16 +60,16 @@ class ShareCollector(Receiver):
         super().__init__(context, key)
         services, is_packed = context.exchange.services, key.kind is Kind.SUM_SHARE
         shard = self._shard = context.topology.select_shard(key)
-        self._holders = order_holders(shard, services.own_index, context.replica_group_index)
+        self._holders = order_holders(shard, services.own_index, context.get_replicas(key), context.reporters)
         self._on_value = on_value
         self._row_count = ROW_COUNT if is_packed else 1
         self.decoder = ShareDecoder(length, self._row_count, services.host.generate_random_bytes(DIGEST_SIZE))
         self._sources: set[int] = set()
         self._quorum_at_seconds = self._half_basis_at_seconds = math.inf
         """When 36 indexes had answered, and when half of the necessary shares had arrived."""
-        self._is_pushed = is_packed and services.own_index in shard.groups[context.replica_group_index]
+        self._is_pushed = is_packed and services.own_index in context.get_replicas(key)
         if self._is_pushed:
-            self._sources.update(list_push_sources(context, shard, services.own_index))
+            self._sources.update(list_push_sources(context, key, services.own_index))
             self._subscriptions = {holder: holder in self._sources for holder in self._holders}
         else:
             self._request_shares(self._select_sources())

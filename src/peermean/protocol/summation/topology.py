@@ -10,10 +10,10 @@ its block replaces it.
 
 import math
 from functools import lru_cache
-from itertools import accumulate
+from itertools import accumulate, filterfalse
 from operator import mul
 
-from peermean.crypto.sharing.parameters import GROUP_SIZE, GROUPS_PER_SHARD
+from peermean.crypto.sharing.parameters import GROUP_SIZE, GROUP_THRESHOLD, GROUPS_PER_SHARD
 from peermean.membership.shards import LANE_MASK_SHARD_INDEX, Group, Shard, ShardAssignment
 from peermean.protocol.summation.frames import TOTALS_KEY, Key, Kind
 
@@ -42,7 +42,7 @@ class HammingGraph:
         """Return the shards whose holders serve `key`. There are none if `key` is invalid."""
         if key == TOTALS_KEY:
             return range(self.shard_count)
-        if key.kind in (Kind.MASK_SHARE, Kind.MASKS) and key.step >= 0 and key.block == 0:
+        if key.kind in (Kind.MASK_SHARE, Kind.MASKS, Kind.UNMASKED) and key.step >= 0 and key.block == 0:
             return range(LANE_MASK_SHARD_INDEX, LANE_MASK_SHARD_INDEX + 1)
         step_count = {Kind.STATE: len(self.strides), Kind.SUM_SHARE: 1}.get(key.kind, 0)
         if key.step not in range(step_count) or key.block < 0:
@@ -70,7 +70,7 @@ class Topology:
         """A member without shares gets all totals from one group, which takes 8 links instead of 64."""
         if self.held_shard_indexes:
             self._vertex = self.held_shard_indexes[0]
-            self._offset = self._shards[self._vertex].share_indexes[member][0] % GROUP_SIZE
+            self._offset = self._shards[self._vertex].share_indexes[member][0] + self._vertex
         else:
             # The lane-mask shard uploads the most already.
             vertices = [index for index in range(len(self._shards)) if index != LANE_MASK_SHARD_INDEX]
@@ -96,21 +96,28 @@ class Topology:
         own_indexes = (index for index in self.held_shard_indexes if index in shard_indexes)
         return self._shards[next(own_indexes, adjacent_index)]
 
-    def _list_groups(self, key: Key, replica_group_index: int) -> list[Group]:
+    def _list_groups(
+        self, key: Key, replica_group_index: int, reporters: frozenset[int] = frozenset()
+    ) -> list[Group]:
+        """Groups and members that have reported at the close come first."""
         first_index = replica_group_index
         if key == TOTALS_KEY and self._totals_group_index is not None:
             first_index = self._totals_group_index
         groups = self.select_shard(key).groups
-        return [_rotate_members(group, self._offset) for group in groups[first_index:] + groups[:first_index]]
+        ordered_groups = sorted(
+            groups[first_index:] + groups[:first_index],
+            key=lambda group: len(reporters.intersection(group)) < GROUP_THRESHOLD,
+        )
+        return [_rotate_reporters(group, reporters, self._offset) for group in ordered_groups]
 
 
-@lru_cache(maxsize=1024)
-def order_holders(shard: Shard, decoder: int, replica_group_index: int) -> tuple[int, ...]:
+def order_holders(shard: Shard, decoder: int, replicas: Group, reporters: frozenset[int]) -> tuple[int, ...]:
     """Return the holders in the order in which `decoder` prefers their shares. Its own come first."""
-    group, holders = shard.groups[replica_group_index], tuple(shard.share_indexes)
+    holders, group = tuple(shard.share_indexes), tuple(sorted(replicas))
     rank = group.index(decoder) if decoder in group else decoder
-    rotated = _rotate_members(holders, rank * len(holders) // GROUP_SIZE + replica_group_index)
-    return tuple(sorted(rotated, key=lambda holder: holder != decoder))
+    holder_count = len(reporters.intersection(holders)) or len(holders)
+    offset = rank * holder_count // GROUP_SIZE + shard.groups.index(group)
+    return tuple(sorted(_rotate_reporters(holders, reporters, offset), key=lambda holder: holder != decoder))
 
 
 def list_standing_peers(assignment: ShardAssignment, member: int) -> set[int]:
@@ -131,6 +138,13 @@ def list_standing_peers(assignment: ShardAssignment, member: int) -> set[int]:
     return peers - {member}
 
 
-def _rotate_members(members: tuple[int, ...], offset: int) -> tuple[int, ...]:
-    offset %= len(members)
-    return members[offset:] + members[:offset]
+def _rotate_reporters(members: tuple[int, ...], reporters: frozenset[int], offset: int) -> tuple[int, ...]:
+    """Return the `reporters` among `members`, rotated by `offset`, and then the other members likewise."""
+    parts = (
+        tuple(filter(reporters.__contains__, members)),
+        tuple(filterfalse(reporters.__contains__, members)),
+    )
+    first, second = (
+        part[offset % len(part) :] + part[: offset % len(part)] if part else () for part in parts
+    )
+    return first + second

@@ -1,5 +1,7 @@
 """Cheaters that alter the shares, states, lane masks or totals that they send in the summation."""
 
+from io import BytesIO
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -35,12 +37,15 @@ class BiasingCheater(InterceptingCheater):
         return replace(item, digest=b"".join(hash_value(payload.data) for payload in payloads))
 
     def _add_bias(self, peer: int, payload: Payload) -> Payload:
-        size, session = len(payload.data), self.entry.context.sessions.get(payload.session_id)
-        if session is None:
+        if (summation := self.chain.pipeline.summation._summations.get(payload.session_id)) is None:
             return payload
+        bias, sizes = self.choose_bias(peer, payload), [(len(payload.data), 0)]
         if payload.key.kind is Kind.TOTALS:
-            size -= count_bitmap_bytes(session.layout)
-        vector = decode_vector(payload.data[:size], size // ELEMENT_SIZE)
-        biases = np.zeros_like(vector)
-        biases[self.biased_positions] = self.choose_bias(peer, payload)
-        return replace(payload, data=encode_vector(add_vectors(vector, biases)) + payload.data[size:])
+            sizes = [(ELEMENT_SIZE * item.length, count_bitmap_bytes(item)) for item in summation.layouts]
+        reader, parts = BytesIO(payload.data), list[bytes]()
+        for vector_size, bitmap_size in sizes:
+            vector = decode_vector(reader.read(vector_size), vector_size // ELEMENT_SIZE)
+            biases = np.zeros_like(vector)
+            biases[self.biased_positions] = bias
+            parts += encode_vector(add_vectors(vector, biases)), reader.read(bitmap_size)
+        return replace(payload, data=b"".join(parts))
