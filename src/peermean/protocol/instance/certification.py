@@ -90,4 +90,5 @@ class Certification(Step):
             if self.certificate is not None:
                 self.collector.cancel()
             self.context.broadcast(message, message.collector)
-            self._on_certificate()
+            # Frames leave only between jobs, and storing a batch takes longer than a hop.
+            self.context.call_later(0.0, self._on_certificate)
