@@ -3,7 +3,7 @@
 from peermean.protocol.entry import frames
 from peermean.protocol.register.attempts import WriteResult
 from peermean.testing.entry_network import EntryNetwork
-from tests.protocol.entry.support import list_issuers, record_type
+from tests.protocol.entry.support import OWNER, list_issuers, record_type
 
 MEMBER_COUNT = 120
 RECEIPT_SECONDS = 1.5
@@ -48,6 +48,11 @@ def test_stopped_issuer_costs_little_more_than_the_owners_sharing():
     network = EntryNetwork(MEMBER_COUNT, lane_count=2000)
     owner = list_owners_outside_issuer_shards(network)[0]
     assert measure_acknowledgement_with_stopped_issuer(network, owner) < 3 * RECEIPT_SECONDS
+
+
+def test_stopped_issuer_in_a_small_alliance_costs_little_more_than_the_owners_sharing():
+    network = EntryNetwork(9, lane_count=2000)
+    assert measure_acknowledgement_with_stopped_issuer(network, OWNER) < 3 * RECEIPT_SECONDS
 
 
 def test_issuer_of_several_owners_on_the_slowest_uplink_is_not_replaced():

@@ -5,7 +5,6 @@ the load and the uplinks. An issuer that is slower than that costs one attempt, 
 `GROWTH_FACTOR` times as long besides.
 """
 
-from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.parameters import READ_QUORUM
 from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, INPUT_CALL_SECONDS
 from peermean.protocol.entry.context import CONCURRENT_SHARING_COUNT, EntryContext
@@ -36,11 +35,11 @@ def compute_issuer_timeout(context: EntryContext, dealing: InputDealing, failed_
 def has_issuer_stopped(context: EntryContext, dealing: InputDealing, failed_issuer_count: int) -> bool:
     """Probe the issuer, and return whether it has been silent for much longer than the holders were.
 
-    An issuer with several sharings to upload still answers probes, unless the owner is among their holders.
+    An issuer with several sharings to upload still sends a frame within the time of one share, because its
+    connections take turns. Only a longer sharing to this member hides that.
     """
     services, scope, distribution = context.services, dealing.scope, dealing.distribution
-    shards = context.get_shard(scope, Role.MASK), context.roster.shard_assignment.get_home_shard(scope.issuer)
-    if distribution is None or any(scope.owner in shard.share_indexes for shard in shards):
+    if distribution is None:
         return False
     state, clock = services.failure_detector.watch_peer(scope.issuer), services.clock
     if not state.is_down or len(distribution.receipts) < READ_QUORUM:

@@ -30,8 +30,8 @@ EFFICIENT_BATCH_SIZE = 16
 """With this many sessions, the fixed cost is about a third of an entry's."""
 MAX_DRAIN_SECONDS = INPUT_CALL_SECONDS / 2
 MIN_OVERLOAD_CALL_COUNT = 7
-ENTRY_ROUND_TRIPS = 6
-"""An entry's 9 hops, and the wait for late receipts."""
+ENTRY_ROUND_TRIPS = 5
+"""The 7 hops to a certificate, and the wait for late receipts."""
 LATE_ENTRY_FACTOR = 1.5
 _GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
@@ -50,7 +50,7 @@ class EntryLoad:
         self._sessions: dict[bytes, _SessionTimes] = {}
         self._admitted_at_seconds = -math.inf
         self._started_at_seconds = self._ended_at_seconds = -math.inf
-        """Of this member's latest committed entry."""
+        """Of this member's latest entry, up to its certificate."""
         self._session_count = 0
 
     @property

@@ -258,6 +258,7 @@ class Submitter:
         if dealing and certificate and not operation.ended_calls:
             dealing.release_secrets()
             operation.dealing = None
+            self.load.record_entry(operation.started_at_seconds, len(operation.attempt.session_ids))
             self._apply_effects(self.writer.register_entry(operation.attempt, certificate))
             self._begin_stage(operation)
             self._schedule_attempts()
@@ -516,8 +517,6 @@ class Submitter:
         for attempt, session_id, result in effects.results:
             if result is WriteResult.COMMITTED:
                 self.reader.record_commit(session_id)
-                if (operation := self._operations.get(attempt)) and operation.load_seconds:
-                    self.load.record_entry(operation.started_at_seconds, len(attempt.session_ids))
             for call in self._calls.list_calls(session_id):
                 if call.attempt is attempt:
                     call.attempt = None
