@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from peermean.crypto.hashing import compute_digest
 from peermean.statistics.price_table.axis import SIGNS
 from peermean.statistics.price_table.curves import STEEPNESS_DISTANCE
 from peermean.statistics.price_table.influence import bound_prices_without_one
@@ -58,15 +59,18 @@ class ClassTable:
 
 
 class TableCost(EstimatedCost):
+    """`unstable_lanes` caches the unstable linked lanes of the last totals and solution."""
+
     def __init__(
         self,
         spec: SessionSpec,
         constraints: PriceConstraints,
         totals: ProtectedTotals,
         classes: Sequence[ClassTable],
+        unstable_lanes: dict[bytes, BooleanArray],
     ) -> None:
         super().__init__(spec, constraints, totals)
-        self._classes = classes
+        self._classes, self._unstable_lanes = classes, unstable_lanes
 
     def compute_columns(self, solution: Solution | None, byzantine_bound: LiarCounts) -> Columns:
         columns, constraints = super().compute_columns(solution, byzantine_bound), self._constraints
@@ -98,6 +102,16 @@ class TableCost(EstimatedCost):
         return has_price
 
     def _find_unstable_linked_lanes(self, solution: Solution) -> BooleanArray:
+        key = compute_digest(
+            "solution", self._totals.vector.tobytes(), self._totals.is_opened.tobytes(), solution.to_bytes()
+        )
+        if (is_unstable := self._unstable_lanes.get(key)) is None:
+            is_unstable = self._find_steerable_lanes(solution) | super()._find_unstable_linked_lanes(solution)
+            self._unstable_lanes.clear()
+            self._unstable_lanes[key] = is_unstable
+        return is_unstable
+
+    def _find_steerable_lanes(self, solution: Solution) -> BooleanArray:
         def read_linked(read: Callable[[ClassTable], NDArray[Any]]) -> NDArray[Any]:
             return self._merge_columns(read)[..., self._linked]
 
@@ -112,9 +126,7 @@ class TableCost(EstimatedCost):
             read_linked(lambda item: item.price_shifts.estimates * item.price_shifts.is_unstable),
             read_linked(lambda item: item.table.survey.growth_shares.max(axis=0)),
         )
-        is_unstable = find_unstable_solutions(tables, self.get_problem(solution.farkas_multipliers), solution)
-        lanes: BooleanArray = is_unstable | super()._find_unstable_linked_lanes(solution)
-        return lanes
+        return find_unstable_solutions(tables, self.get_problem(solution.farkas_multipliers), solution)
 
     def _bound_prices_without_one(self, item: ClassTable) -> FloatArray:
         has_scaling_bias = not (self._spec.needs_curves or item.table.parameters.format.has_hints)

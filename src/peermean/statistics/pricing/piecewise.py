@@ -3,16 +3,31 @@
 Knots ascend and may repeat. A function is constant beyond its outermost knots.
 """
 
+import math
+
 import numpy as np
 
+from peermean.crypto.modular import INPUT_FLOAT_MATRIX, compile_kernel
 from peermean.statistics.spec import FloatArray, IntegerArray
 
 
 def count_knots_below(knots: FloatArray, arguments: FloatArray) -> IntegerArray:
     """Return how many of each lane's `knots` are less than `arguments`, which have one or more rows."""
-    counts = np.zeros(np.broadcast_shapes(np.shape(arguments), knots.shape[1:]), np.int64)
-    for row in knots:
-        counts += row < arguments
+    shape = np.broadcast_shapes(np.shape(arguments), knots.shape[1:])
+    rows = np.broadcast_to(arguments, shape).reshape(math.prod(shape[:-1]), shape[-1])
+    matrices = (np.ascontiguousarray(matrix, np.float64) for matrix in (knots, rows))
+    return _count_knots_below(*matrices).reshape(shape)
+
+
+@compile_kernel(INPUT_FLOAT_MATRIX, INPUT_FLOAT_MATRIX)
+def _count_knots_below(knots: FloatArray, arguments: FloatArray) -> IntegerArray:
+    if knots.shape[1] != arguments.shape[1]:
+        raise ValueError("knots and arguments need a column for each lane")
+    counts = np.zeros(arguments.shape, np.int64)
+    for index in range(len(arguments)):
+        for row in range(len(knots)):
+            for lane in range(knots.shape[1]):
+                counts[index, lane] += knots[row, lane] < arguments[index, lane]
     return counts
 
 

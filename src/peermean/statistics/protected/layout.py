@@ -72,6 +72,7 @@ class ProtectedLayout(Layout):
         self.encodings: list[ClassEncoding] = []
         self._vectors: list[ClassVector] = []
         self._price_shifts: dict[bytes, list[PriceShifts | None]] = {}
+        self._unstable_lanes: dict[bytes, BooleanArray] = {}
         offset = 0
         for lane_class in classify_lanes(spec, member_count, bands):
             self.encodings.append(ClassEncoding(spec, lane_class, bands, contributor_threshold))
@@ -334,7 +335,7 @@ class ProtectedLayout(Layout):
             if item.table is not None and item.price_shifts is not None
         ]
         return (
-            TableCost(*arguments, tables)
+            TableCost(*arguments, tables, self._unstable_lanes)
             if tables
             else WinsorizedCost(*arguments, classes, self.persistent_noise)
         )
