@@ -3,6 +3,7 @@
 import dataclasses
 import json
 from pathlib import Path
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -29,7 +30,10 @@ CORRUPTIONS = {
 
 def compute_vectors():
     dealt = DealtSharing()
+    with patch("peermean.crypto.sharing.dealer.MIN_ABRIDGED_SESSION_COUNT", 2):
+        rooted_digest = DealtSharing().sharing.digest
     vectors = {
+        "rooted_digest": rooted_digest,
         "commitment": dealt.sharing.commitment,
         "unpacked_digest": DealtSharing(role=Role.UNPACKED_LANE_MASK).sharing.digest,
         "offset": dealt.offsets[50],

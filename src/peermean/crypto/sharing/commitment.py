@@ -123,6 +123,12 @@ class Commitment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
     """For each row of the basis and each session, the fingerprints at the two binding points."""
     possession_proof: bytes = b""
     """The one-time key's signature of `compute_digest`."""
+    fingerprint_root: bytes = b""
+    """Optional: the root of every share's binding fingerprints. An *abridged* commitment has only this."""
+
+    @property
+    def is_abridged(self) -> bool:
+        return bool(self.fingerprint_root) and not self.binding_fingerprints
 
     def compute_point_seed(self, context: SharingContext) -> bytes:
         """Return the digest of everything that determines a share."""
@@ -132,4 +138,6 @@ class Commitment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
 
     def compute_digest(self, point_seed: bytes) -> bytes:
         """Return the digest that identifies the sharing in an entry's header."""
+        if self.fingerprint_root:
+            return compute_digest("sharing/rooted commitment", point_seed, self.fingerprint_root)
         return compute_digest("sharing/commitment", point_seed, self.binding_fingerprints)

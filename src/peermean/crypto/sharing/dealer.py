@@ -1,6 +1,6 @@
 """The dealer's side of one sharing."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 import numpy as np
 from msgspec.structs import replace
@@ -16,6 +16,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.crypto.sharing.commitment import Commitment, SharingContext
 from peermean.crypto.sharing.fingerprints import (
     Statement,
+    build_fingerprint_tree,
     compute_binding_fingerprints,
     derive_binding_points,
 )
@@ -24,7 +25,11 @@ from peermean.crypto.sharing.layout import BatchCircuit
 from peermean.crypto.sharing.offsets import commit_offsets
 from peermean.crypto.sharing.opening import accumulate_share
 from peermean.crypto.sharing.shamir import interpolate_rows, list_secret_points
+from peermean.crypto.sharing.share_tree import ShareTree
 from peermean.decoding import ProtocolViolationError
+
+MIN_ABRIDGED_SESSION_COUNT = 4
+"""For fewer sessions, the second tree costs more than the fingerprints' bytes."""
 
 
 class Dealer:
@@ -63,8 +68,19 @@ class Dealer:
             self._basis, derive_binding_points(point_seed), context.part_bounds
         )
         commitment = replace(commitment, binding_fingerprints=encode_vector(fingerprints))
+        self._fingerprint_tree: ShareTree | None = None
+        if len(context.session_ids) >= MIN_ABRIDGED_SESSION_COUNT:
+            self._fingerprint_tree = build_fingerprint_tree(fingerprints, self._stream_indexes)
+            commitment = replace(commitment, fingerprint_root=self._fingerprint_tree.root)
         self.digest = commitment.compute_digest(point_seed)
         self.commitment = replace(commitment, possession_proof=key.prove_possession(self.digest))
+
+    def abridge_commitment(self, share_indexes: Iterable[int]) -> tuple[Commitment, dict[int, bytes]]:
+        """Return what the holder of `share_indexes` needs of `commitment`, and its fingerprints' paths."""
+        if (tree := self._fingerprint_tree) is None:
+            return self.commitment, {}
+        paths = {index: tree.get_path(index) for index in share_indexes}
+        return replace(self.commitment, binding_fingerprints=b""), paths
 
     def compute_joint_fingerprints(self, statement: Statement) -> bytes:
         """Answer `statement`. The blinding hides the fingerprints at one point, so another is refused."""

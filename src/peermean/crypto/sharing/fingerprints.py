@@ -4,6 +4,8 @@ Fingerprints are linear, so those of a basis interpolate to those of every share
 
 - The *binding fingerprints* are per session, at two points that the commitment selects. The shares that match
   them lie on one polynomial per column. They alone decide about repair and fraud.
+  They are a fifth of a batch's bytes, so its holders get only a root of all 64 shares' fingerprints, and a
+  path for their own. The verifiers check that this root is that of the basis.
 - The *joint fingerprints* cover the joint vector at the point z that the `Statement` selects. They link a
   sharing to the range proof, or to another sharing. No header can cover them, so the receipts do.
 """
@@ -14,6 +16,7 @@ from functools import cached_property
 from itertools import count
 
 import numpy as np
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from peermean.crypto.extension import (
@@ -21,7 +24,7 @@ from peermean.crypto.extension import (
     evaluate_extension_polynomial,
     raise_extension_element,
 )
-from peermean.crypto.field import FieldMatrix, FieldVector, compute_bounds
+from peermean.crypto.field import FieldMatrix, FieldVector, compute_bounds, encode_vector
 from peermean.crypto.fingerprint import (
     FINGERPRINT_LENGTH,
     choose_row_length,
@@ -42,10 +45,12 @@ from peermean.crypto.sharing.layout import (
     copy_ranges,
     decode_elements,
 )
-from peermean.crypto.sharing.parameters import ROW_COUNT
-from peermean.crypto.sharing.shamir import interpolate_share
+from peermean.crypto.sharing.parameters import ROW_COUNT, SHARE_COUNT
+from peermean.crypto.sharing.shamir import interpolate_rows, interpolate_share, list_secret_points
+from peermean.crypto.sharing.share_tree import PATH_SIZE, ShareTree, compute_root
 from peermean.decoding import ProtocolViolationError
 
+_LEAF_KEY = compute_digest("sharing/tree", "fingerprints")
 _FIELD_SIZES = {
     "one_time_key": KEY_SIZE,
     "offset_root": DIGEST_SIZE,
@@ -107,11 +112,30 @@ class Sharing:
             raise ProtocolViolationError("stream_indexes must be 16 active share indexes in ascending order")
         self.context, self.commitment = context, commitment
         self.session_indexes = range(len(context.session_ids))
+        if len(commitment.fingerprint_root) not in (0, DIGEST_SIZE):
+            raise ProtocolViolationError(f"fingerprint_root must have 0 or {DIGEST_SIZE} bytes")
+        self._point_seed = commitment.compute_point_seed(context)
+        self.digest = commitment.compute_digest(self._point_seed)
+        if commitment.is_abridged:
+            return
         length = context.basis_size * len(context.session_ids) * BINDING_COLUMN_COUNT
         elements = decode_elements(commitment.binding_fingerprints, length, "binding_fingerprints")
         self._fingerprints = elements.reshape(context.basis_size, -1)
-        self._point_seed = commitment.compute_point_seed(context)
-        self.digest = commitment.compute_digest(self._point_seed)
+        root = commitment.fingerprint_root
+        if root and root != build_fingerprint_tree(self._fingerprints, commitment.stream_indexes).root:
+            raise ProtocolViolationError("fingerprint_root does not match binding_fingerprints")
+
+    def require_fingerprints(self) -> None:
+        """Raise ProtocolViolationError if the commitment is abridged, so that its root is unchecked."""
+        if self.commitment.is_abridged:
+            raise ProtocolViolationError("the commitment lacks its binding_fingerprints")
+
+    def is_share_in_root(self, share_index: int, elements: FieldVector, path: bytes) -> bool:
+        """Like `are_parts_valid` for all sessions, if a verifier accepts the root. False proves no fraud."""
+        points = derive_binding_points(self._point_seed)
+        fingerprints = compute_binding_fingerprints(elements[np.newaxis], points, self.context.part_bounds)
+        root = compute_root(_hash_leaf(fingerprints[0]), share_index, path)
+        return len(path) == PATH_SIZE and root == self.commitment.fingerprint_root
 
     def are_parts_valid(
         self, share_index: int, session_indexes: Sequence[int], elements: FieldVector
@@ -120,6 +144,7 @@ class Sharing:
 
         The points are public, so this is sound only for a stream plus a committed offset.
         """
+        self.require_fingerprints()
         return _match_binding_fingerprints(
             elements,
             self.context.compute_part_bounds(session_indexes),
@@ -136,6 +161,16 @@ class Sharing:
             raise ProtocolViolationError("the statement does not name the sharing")
         length = self.context.basis_size * FINGERPRINT_LENGTH
         return decode_elements(data, length, "joint_fingerprints").reshape(-1, FINGERPRINT_LENGTH)
+
+
+def build_fingerprint_tree(basis: FieldMatrix, stream_indexes: bytes) -> ShareTree:
+    """Return the tree of every share's binding fingerprints, given those of the `basis`."""
+    points = [*list_secret_points(len(basis) - len(stream_indexes)), *stream_indexes]
+    return ShareTree(list(map(_hash_leaf, interpolate_rows(points, basis, range(SHARE_COUNT)))))
+
+
+def _hash_leaf(fingerprints: FieldVector) -> bytes:
+    return blake3(encode_vector(fingerprints), key=_LEAF_KEY).digest()
 
 
 def derive_binding_points(seed: bytes) -> list[bytes]:

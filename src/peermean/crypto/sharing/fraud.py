@@ -30,6 +30,8 @@ class FraudProof(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
     possession_proof: bytes
     """The one that the verifiers checked. The dealer may have given the other holders an invalid one."""
     exchange_proof: bytes
+    binding_fingerprints: bytes = b""
+    """In a request for disclosures, for the holders whose commitment is abridged."""
 
 
 class Disclosure(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):

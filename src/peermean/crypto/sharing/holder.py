@@ -34,10 +34,21 @@ def accept_share(
     batch: BatchCircuit,
     statement: Statement,
     joint_fingerprints: bytes,
+    fingerprint_path: bytes = b"",
 ) -> Share:
-    """Return the share after all checks that a receipt attests: the path and the three fingerprints."""
+    """Return the share after all checks that a receipt attests: the path and the three fingerprints.
+
+    An abridged commitment needs the `fingerprint_path` of `share_index`.
+    """
     basis_fingerprints = sharing.decode_joint_fingerprints(statement, joint_fingerprints)
-    elements = _derive_valid_elements(sharing, share_index, seeds, offset, sharing.session_indexes)
+    if sharing.commitment.is_abridged:
+        elements = expand_parts(sharing, share_index, seeds, offset, sharing.session_indexes)
+        if not sharing.is_share_in_root(share_index, elements, fingerprint_path):
+            raise ProtocolViolationError(
+                f"share {share_index} does not match binding_fingerprints in the root"
+            )
+    else:
+        elements = _derive_valid_elements(sharing, share_index, seeds, offset, sharing.session_indexes)
     actual = statement.compute_joint_fingerprints(sharing.context, batch, elements[np.newaxis])
     expected = interpolate_share(basis_fingerprints, sharing.commitment.stream_indexes, share_index)
     if actual.tobytes() != expected.tobytes():

@@ -19,13 +19,12 @@ from peermean.crypto.sharing.key_exchange import KEY_SIZE
 from peermean.crypto.sharing.layout import decode_elements
 from peermean.crypto.sharing.parameters import SHARE_COUNT
 from peermean.crypto.sharing.segment_hashing import hash_segments
+from peermean.crypto.sharing.share_tree import PATH_SIZE, ShareTree, compute_root
 from peermean.decoding import ProtocolViolationError
 
-_TREE_DEPTH = (SHARE_COUNT - 1).bit_length()
-PATH_SIZE = _TREE_DEPTH * DIGEST_SIZE
 _MIN_VECTORIZED_PART_COUNT = 4
 """The library hashes fewer parts faster than `hash_segments`."""
-_PART_KEY, _LEAF_KEY, _NODE_KEY = (compute_digest("sharing/tree", name) for name in ("part", "leaf", "node"))
+_PART_KEY, _LEAF_KEY = (compute_digest("sharing/tree", name) for name in ("part", "leaf"))
 
 
 class Offset(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, dict=True):
@@ -55,15 +54,11 @@ def commit_offsets(
     """Return the root, and the offset of each share index in `parts`."""
     prekeys = prekeys or {}
     digests = (_hash_parts(parts.get(index, ())) for index in range(SHARE_COUNT))
-    levels = [[_hash_leaf(items, prekeys.get(index, b"")) for index, items in enumerate(digests)]]
-    for _ in range(_TREE_DEPTH):
-        levels.append(list(map(_hash_children, levels[-1][::2], levels[-1][1::2])))
-    (root,) = levels.pop()
-    offsets = {}
-    for index, values in parts.items():
-        path = b"".join([level[index >> height ^ 1] for height, level in enumerate(levels)])
-        offsets[index] = Offset(tuple(values), path, prekeys.get(index, b""))
-    return root, offsets
+    tree = ShareTree([_hash_leaf(items, prekeys.get(index, b"")) for index, items in enumerate(digests)])
+    return tree.root, {
+        index: Offset(tuple(values), tree.get_path(index), prekeys.get(index, b""))
+        for index, values in parts.items()
+    }
 
 
 def decode_offset(
@@ -81,11 +76,8 @@ def decode_offset(
         raise ProtocolViolationError(f"offset must have {part_count} parts and a path of {PATH_SIZE} bytes")
     if len(offset.prekey) not in (0, KEY_SIZE):
         raise ProtocolViolationError(f"prekey has {len(offset.prekey)} bytes, expected 0 or {KEY_SIZE}")
-    node = _hash_leaf(offset.part_digests, offset.prekey)
-    for height in range(_TREE_DEPTH):
-        sibling = offset.path[height * DIGEST_SIZE : (height + 1) * DIGEST_SIZE]
-        node = _hash_children(sibling, node) if share_index >> height & 1 else _hash_children(node, sibling)
-    if node != commitment.offset_root:
+    leaf = _hash_leaf(offset.part_digests, offset.prekey)
+    if compute_root(leaf, share_index, offset.path) != commitment.offset_root:
         raise ProtocolViolationError(f"the offset of share index {share_index} does not match offset_root")
     if not offset.parts:
         return None
@@ -109,7 +101,3 @@ def _hash_parts(parts: Sequence[bytes]) -> tuple[bytes, ...]:
 
 def _hash_leaf(part_digests: Iterable[bytes], prekey: bytes) -> bytes:
     return blake3(b"".join([bytes([len(prekey)]), prekey, *part_digests]), key=_LEAF_KEY).digest()
-
-
-def _hash_children(left: bytes, right: bytes) -> bytes:
-    return blake3(left + right, key=_NODE_KEY).digest()

@@ -53,6 +53,7 @@ def verify_sharing(
     The caller checks the prekey of each offset, and stores the offsets before it signs.
     """
     context, commitment = sharing.context, sharing.commitment
+    sharing.require_fingerprints()
     fingerprints = sharing.decode_joint_fingerprints(statement, evidence.joint_fingerprints)
     verify_possession_proof(commitment.one_time_key, commitment.possession_proof, sharing.digest)
     for index, offset in evidence.offsets.items():

@@ -180,7 +180,8 @@ class Distribution:
 
     def _send_share(self, holder: int, indexes: Iterable[int]) -> None:
         offsets = {index: self._dealer.offsets[index] for index in indexes}
-        share = Share(self.header, self.sharing_id.role, self._dealer.commitment, self._fingerprints, offsets)
+        commitment, paths = self._dealer.abridge_commitment(offsets)
+        share = Share(self.header, self.sharing_id.role, commitment, self._fingerprints, offsets, paths)
         self._context.silent_holders.setdefault(holder, self._context.services.clock.count_round_trips())
         self._context.channel.send_encrypted(holder, share)
 

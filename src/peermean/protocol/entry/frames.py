@@ -69,6 +69,8 @@ class Share(BaseFrame, tag=206, frozen=True):
     joint_fingerprints: bytes
     offsets: dict[int, Offset]
     """For each share index of the recipient."""
+    fingerprint_paths: dict[int, bytes]
+    """Likewise if `commitment` is abridged, and otherwise empty."""
 
 
 class Receipt(BaseFrame, tag=207, frozen=True):

@@ -79,7 +79,8 @@ class ShareHolder:
         fingerprints, shares = frame.joint_fingerprints, {}
         for index, offset in frame.offsets.items():
             seeds = self._derive_seeds(sharing, index, offset)
-            values = accept_share(sharing, index, seeds, offset, batch, statement, fingerprints)
+            path = frame.fingerprint_paths.get(index, b"")
+            values = accept_share(sharing, index, seeds, offset, batch, statement, fingerprints, path)
             shares[index] = DerivedShare(seeds, offset, values)
         self._store_shares(header, sharing, shares, self._list_missing_sessions(header, frame.role))
         subject = compute_receipt_subject(sharing, statement, fingerprints, header.digest)

@@ -111,11 +111,17 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
     ) -> None:
         self._recovered_shares.setdefault(session_id, {})[sharing_id] = shard_index, shares
 
-    def read_source(self, session_id: bytes, sharing_id: SharingId) -> ShareSource | None:
+    def read_source(
+        self, session_id: bytes, sharing_id: SharingId, fingerprints: bytes = b""
+    ) -> ShareSource | None:
+        """A peer's binding `fingerprints` complete an abridged commitment, or raise if they are false."""
         record, parts = self.read_record(sharing_id), self.read_part(session_id, sharing_id)
         if record is None or parts is None:
             return None
-        sharing = record.header.create_sharing(self._roster, sharing_id.role, record.commitment)
+        commitment = record.commitment
+        if commitment.is_abridged:
+            commitment = msgspec.structs.replace(commitment, binding_fingerprints=fingerprints)
+        sharing = record.header.create_sharing(self._roster, sharing_id.role, commitment)
         session_index = record.header.scope.session_ids.index(session_id)
         offsets = {
             index: _restore_offset(sharing, session_index, record.offset_digests[index], part)

@@ -54,7 +54,7 @@ class FraudRecovery:
             dict[int, Disclosure],
             self._serve_disclosures,
             self._consume_disclosures,
-            lambda key: msgspec.msgpack.encode(self._recoveries[_get_share_key(key)].proof),
+            self._encode_proof,
             is_secret=True,
             cost_bytes=MAX_SERVED_BYTES_PER_ROUND // MAX_PROOFS_PER_ROUND,
         )
@@ -85,15 +85,22 @@ class FraudRecovery:
         holders = [self._entry.services.own_index, *self._exchange.list_other_holders(shard_index)]
         self._exchange.fetcher.fetch_key(key, holders, is_required, fanout=READ_QUORUM)
 
+    def _encode_proof(self, key: FetchKey) -> bytes:
+        recovery = self._recoveries[_get_share_key(key)]
+        fingerprints = recovery.source.sharing.commitment.binding_fingerprints
+        return msgspec.msgpack.encode(
+            msgspec.structs.replace(recovery.proof, binding_fingerprints=fingerprints)
+        )
+
     def _get_share_indexes(self, holder: int, source: ShareSource) -> tuple[int, ...]:
         shard = self._entry.services.roster.shard_assignment.shards[source.sharing.context.shard]
         return shard.share_indexes.get(holder, ())
 
     def _serve_disclosures(self, peer: int, key: FetchKey, argument: bytes) -> dict[int, Disclosure] | None:
-        source = self._entry.shares.read_source(*_get_share_key(key))
+        proof = decode_peer_data(argument, _proof_decoder, "fraud proof")
+        source = self._entry.shares.read_source(*_get_share_key(key), proof.binding_fingerprints)
         if source is None:
             return None
-        proof = decode_peer_data(argument, _proof_decoder, "fraud proof")
         if proof.share_index not in self._get_share_indexes(peer, source):
             raise ProtocolViolationError(f"member {peer} does not hold share index {proof.share_index}")
         if proof.session_index != source.session_index:
