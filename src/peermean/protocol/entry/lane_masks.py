@@ -84,6 +84,8 @@ class LaneMasks:
             for index in assignment.list_held_shard_indexes(services.own_index)
         }
         self._debouncer = Debouncer(services.clock, DOWN_ROUND_TRIPS)
+        self._min_round_trip_seconds = services.clock.round_trip_seconds
+        """Since the latest admission."""
         self._yielded_seconds = 0.0
         self._previous_round_trips = 0.0
         """The clock's count in the previous round."""
@@ -104,6 +106,7 @@ class LaneMasks:
 
     def open_session(self, session_id: bytes) -> None:
         clock = self._services.clock
+        self._min_round_trip_seconds = clock.round_trip_seconds
         self._debouncer.record_arrival(self._debouncer.has_recent_arrival and bool(self._shards))
         hold_round_trips = MAX_HOLD_SECONDS / clock.round_trip_seconds if self._debouncer.is_holding else 0.0
         for state in self._shards.values():
@@ -249,11 +252,20 @@ class LaneMasks:
         }
         if max(waits.values()) < 0:
             return []
-        down_count = sum(watch_peer(dealer).is_down for dealer in dealers[:LANE_MASK_COUNT])
+        # A long upload delays a dealer's answers to probes, so one that has dealt a mask counts as present.
+        present = {dealer for key in waits for index in self._shards for dealer in self._masks[key, index]}
+        down_count = sum(
+            watch_peer(item).is_down for item in dealers[:LANE_MASK_COUNT] if item not in present
+        )
         is_anybody_dealing = down_count < LANE_MASK_COUNT
         load_seconds = LOAD_FACTOR * self._load.queue_seconds if turn > down_count else 0.0
         load = load_seconds / self._services.clock.round_trip_seconds
-        max_upload = is_anybody_dealing * len(self._shards) * self._estimate_upload_round_trips(waits)
+        # The waits have accumulated at the earlier round trips, which the uploads themselves lengthen.
+        self._min_round_trip_seconds = min(
+            self._min_round_trip_seconds, self._services.clock.round_trip_seconds
+        )
+        scale = self._services.clock.round_trip_seconds / self._min_round_trip_seconds
+        max_upload = is_anybody_dealing * len(self._shards) * scale * self._estimate_upload_round_trips(waits)
         return [
             key
             for key, wait in waits.items()
