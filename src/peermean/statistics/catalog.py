@@ -69,7 +69,7 @@ class LaneNames:
         return all(map(str.strip, self.names)) and is_printable("".join(self.names))
 
 
-_decode_lane_names = lru_cache(maxsize=2)(LaneNames)
+decode_lane_names = lru_cache(maxsize=2)(LaneNames)
 """A session is decoded for each file and result, and topics often have the same lanes."""
 
 
@@ -129,7 +129,7 @@ class Catalog(Sequence[LaneSpec]):
 
     @cached_property
     def shared_names(self) -> LaneNames:
-        return _decode_lane_names(bytes(self.encoded_names), len(self))
+        return decode_lane_names(bytes(self.encoded_names), len(self))
 
     @property
     def names(self) -> list[str]:

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from peermean.crypto.batch_hashing import hash_strings
 from peermean.crypto.modular import INPUT_BYTES, INTEGER, compile_kernel
-from peermean.statistics.catalog import Catalog, LaneNames
+from peermean.statistics.catalog import Catalog, decode_lane_names
 from peermean.statistics.names import join_names, normalize_names
 
 _DIGEST_WORD_COUNT = 4
@@ -32,7 +32,7 @@ class LaneText:
         self.is_canonical = self.is_plain = self.max_plain_length > 0
         self.text: bytes = text.tobytes()
         if not self.is_plain:
-            names = LaneNames(encoded_names, lane_count).names
+            names = decode_lane_names(encoded_names, lane_count).names
             self.text, self.is_canonical = join_names(names), msgspec.msgpack.encode(names) == encoded_names
 
     @cached_property

@@ -482,7 +482,6 @@ class Chain:
         """Take every step that has become possible."""
         host = self._services.host
         for session_id in self.sessions.open_sessions():
-            self.sessions.parts.discard_part(session_id)
             self.inputs.advance_request(session_id)
         self._update_half_opened_sessions()
         self.migration.update_state()

@@ -17,7 +17,7 @@ from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.statistics.versions import FORMAT_VERSION
 
 MAX_UNUSED_ELEMENTS = 320_000
-"""Bounds the memory of the layouts that are kept for sessions without an admission."""
+"""Bounds the memory of the layouts that previews have built, and no admission has taken over."""
 
 
 class PartLoader:
