@@ -81,6 +81,8 @@ class CertificatePool(Component):
             for index in self._held_shard_indexes
         }
         """By held shard."""
+        holders = set[int]().union(*(shard.share_indexes for shard in self._shards))
+        self._are_holders_quorum = len(holders) >= services.roster.quorum
         self._is_forwarder = any(services.own_index in members for members in self._forwarders.values())
         self._certificates: dict[bytes, dict[int, SnapshotCertificate]] = {}
         """By session and shard index."""
@@ -143,8 +145,12 @@ class CertificatePool(Component):
         return self.scale_timeout(PROPOSAL_ROUND_TRIPS) if is_early else 0.0
 
     def expects_proposal(self, session_id: bytes) -> bool:
-        """A holder learns from its shard that a frozen session progresses. The others can only assume it."""
-        return session_id in self._certificates or not self._held_shard_indexes
+        """A holder learns from its shard that a frozen session progresses. The others can only assume it.
+
+        A member that expects one reserves its view, and then abstains from the slot if it loses its disk. If
+        the holders are no quorum, their wait would not keep one free of that, and would cost a witness round.
+        """
+        return session_id in self._certificates or not (self._held_shard_indexes and self._are_holders_quorum)
 
     def list_certificates(self, session_ids: Iterable[bytes]) -> list[SnapshotCertificate]:
         """Return certificates for all shards of the complete `session_ids`. None is redundant."""

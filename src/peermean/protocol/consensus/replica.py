@@ -105,11 +105,11 @@ class Consensus(Step, Generic[Value]):
         self.clock.set_ready()
 
     def publish_message(self, message: Proposal | Certificate) -> None:
-        """Handle a message of this member as the leader like any other, which also floods it."""
-        if isinstance(message, Certificate):  # A job would follow the surplus votes.
-            self._handle_certificate(self.context.own_index, message)
-        else:
-            self.context.send(self.context.own_index, message)
+        """Handle a message of this member as the leader like any other, which also floods it.
+
+        It does so at once, because a job would follow the queued votes.
+        """
+        self.get_handlers()[type(message)](self.context.own_index, message)
 
     def _handle_view(self, view: int) -> None:
         self._proposals = {key: proposal for key, proposal in self._proposals.items() if key >= view - 1}

@@ -163,7 +163,7 @@ class Relay:
 
     def _forward_frame(self, frame: Relayed, excluded_hop: int | None) -> None:
         if frame.destination in self._route_reporters:
-            if frame.source == self._own_index or not self._combiner.hold_vote(frame):
+            if not self._combiner.hold_vote(frame):
                 self._send_within_quota(frame.source, frame.destination, encode(frame))
             return
         data = encode(frame)
