@@ -31,9 +31,9 @@ Without any radius, a moved market's honest members in the outer segments are tr
 | Median in percent, first; later period | Format 5, or its limit | Trims alone | With both changes |
 |---|---|---|---|
 | Shift by 2 liars | 4.8 | 4.6; 4.6 | 4.5; 4.2 |
-| By 3 | 7.5 | 10; 15 | 7.4; 6.7 |
-| By 5 | 13 | 19; 24 | 12.4; 12.1 |
-| By 10 | 30 | 94; 82 | **43; 62** |
+| By 3 | 7.5 | 10; 15 | 7.3; 6.7 |
+| By 5 | 13 | 19; 24 | 12.2; 12.1 |
+| By 10 | 30 | 94; 82 | **42; 64** |
 | Error without persistent noise | 1.59; 0.84 | 1.70; 0.84 | 1.55; 0.84 |
 | In the period of a move by -50%, -25%, +30%, +60% | 2.2, 1.15, 1.5, 2.3 | 2.7, 1.7, 2.4, 3.8 | 2.3, **1.7, 2.3, 3.3** |
 | 8 carriers, first period | 2.07 | 2.84 | **2.88** |
@@ -41,6 +41,7 @@ Without any radius, a moved market's honest members in the outer segments are tr
 | A quarter at twice the cost | 9.4; 7.8 | 6.0; 4.1 | 8.8; 7.0 |
 
 The slack alone gave 1.48 in a first period and changed no cartel's shift. The smaller radii alone cost the last two rows, where a real minority looks like a cartel.
+The exhaustive test found a ratio of 2.14 at 12 far members of 67, because a radius grows with its center and with the count, so the larger trims have a lower slope.
 A trim of 3 gained nothing. The grid's pull of 0.42 was chosen on the tests' seeds: 0.5 lets three liars get 7.65, and 0.4 misses the 95th percentile of the first error. The docs' tables use other markets.
 
 What stays out of reach:
@@ -100,7 +101,14 @@ A binding row holds a lane's slope at a level. The check moves that slope by one
 A first version added the level's change to each lane's own shift. That withheld up to 98% of V-shaped pairs, whose flat lane is held by its steep partner.
 It also missed that the solver's extended slopes follow the free price, so an unstable one gave a ratio of 70 in a row.
 
-With budgets over 10 lanes of the search's markets, 0% to 1.3% of the published prices exceed a ratio of 2, up to 2.8. With pairs, 3% do, up to 14. The search's markets lose 40% to 60% of their prices, against a third without constraints.
+The sum over a row is too cautious: the prices that it withheld on ordinary markets moved by a median ratio of under 1. So it counts at three quarters.
+
+| Share of the sum | Withheld under a budget: penalty; parabolas; V shapes | Searched prices over a ratio of 2 (largest): 10 lanes per budget; pairs |
+|---|---|---|
+| 1 | 64%; 27%; 62% | Up to 1.3% (2.8); 3.3% (13) |
+| **0.75** | 37%; 0%; 45% | Up to 2.4% (3.8); 3.5% (13) |
+
+The check first doubled the work per result on 2,000 linked lanes, from 0.46 to 0.95 s. A kernel for the search of knots and one cached mask gave 0.57, 0.49 and 0.88 s against 0.53, 0.79 and 0.64 s before, on a busy machine.
 
 An unopened lane has no cost. Withholding every price under a dropped row would leave a budget with one unserved lane without prices for good, although no member decides that.
 So they are withheld only if the lane is within two members of the threshold. Two members then cannot get from published prices with the row to published ones without it.

@@ -19,6 +19,8 @@ from peermean.statistics.spec import BooleanArray, FloatArray
 _MIN_BINDING_SLOPE = 1e-3
 # With a larger share of growing curves, the slopes that the solver extends follow the free price.
 _MAX_GROWTH_SHARE = 0.25
+# A row's estimate adds the worst case of every lane. Searched shifts rarely exceed this share of it.
+_PROPAGATED_SHARE = 0.75
 
 
 @dataclass(frozen=True)
@@ -80,7 +82,7 @@ def find_unstable_solutions(tables: LinkedTables, problem: JointProblem, solutio
         )
         compliances = shifts / (member_count * caps)
         shifts = np.maximum(shifts, free_shifts[member_count - 1]) * (tables.caps > 0)
-        term_shifts = _propagate_shifts(constraints, shifts, compliances)
+        term_shifts = _PROPAGATED_SHARE * _propagate_shifts(constraints, shifts, compliances)
         # An inequality with a small multiplier can stop binding, and then does not hold the lane.
         can_release = is_inequality_term & (np.abs(levels) <= member_count * caps)[columns]
         term_shifts = np.maximum(term_shifts, can_release * shifts[columns])
