@@ -16,12 +16,18 @@ class Backoff:
         self._max_interval = MAX_INTERVAL_FACTOR * round_trip_count
         self._interval = round_trip_count
         self._started_at = clock.count_round_trips()
+        self._started_at_seconds = clock.get_seconds()
         self._due_at = self._started_at + round_trip_count
         self._expired_at_seconds = math.inf
 
     @property
     def elapsed_round_trips(self) -> float:
         return self._clock.count_round_trips() - self._started_at
+
+    @property
+    def elapsed_seconds(self) -> float:
+        """For an upload's time. In round trips it would shrink as the upload lengthens them."""
+        return self._clock.get_seconds() - self._started_at_seconds
 
     def consume_expiry(self, load_seconds: float = 0.0) -> bool:
         """Return whether the interval and then `load_seconds` have passed, and if so start the next one."""

@@ -6,7 +6,6 @@ alone: under overload, that would multiply the load.
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-from itertools import filterfalse
 
 from peermean.crypto.field import ELEMENT_SIZE
 from peermean.crypto.sharing.dealer import Dealer
@@ -66,12 +65,15 @@ class Distribution:
         self._fingerprints = dealer.compute_joint_fingerprints(header.create_statement(context.roster))
         self._offset_indexes = set(dealer.offsets)
         self._offset_bytes = ELEMENT_SIZE * sum(dealer.context.column_counts)
-        self._awaited_holders = set(filterfalse(context.is_absent, self.shard.share_indexes))
         self._stream_holders = {
             holder
             for holder, indexes in self.shard.share_indexes.items()
             if set(indexes).issubset(dealer.commitment.stream_indexes)
         }
+        # A busy holder can look absent. Unless it has only streams, its receipt saves 6 offsets.
+        self._awaited_holders = self.shard.share_indexes.keys() - filter(
+            context.is_absent, self._stream_holders
+        )
         self._share_loss_counts: dict[int, int] = {}
         self._verifiers: dict[int, _VerifierState] = {}
         self.started_at_seconds = context.services.clock.get_seconds()
@@ -167,9 +169,10 @@ class Distribution:
         )
         upload_seconds = estimate_upload_seconds(GROUP_THRESHOLD * index_count * self._offset_bytes)
         if upload_seconds > clock.round_trip_seconds:
-            clock.call_later(
-                min(upload_seconds, DOWN_ROUND_TRIPS * clock.round_trip_seconds), self._complete_receipts
+            max_seconds = max(
+                DOWN_ROUND_TRIPS * clock.round_trip_seconds, self._context.upload_time_share * upload_seconds
             )
+            clock.call_later(min(upload_seconds, max_seconds), self._complete_receipts)
         else:
             self._complete_receipts()
 

@@ -52,6 +52,11 @@ class IssuerOrder:
         is_online = shard.count_share_indexes(filter(self._is_heard, shard.share_indexes)) >= READ_QUORUM
         return self._own_index if is_online else None
 
+    def are_most_silent(self) -> bool:
+        """Probe the issuers. If most are late, the cause is the load or this member's own uplink."""
+        issuers = self._context.roster.placements[self._own_index].issuers
+        return 2 * sum(map(self._is_heard, issuers)) <= len(issuers)
+
     def _is_heard(self, holder: int) -> bool:
         services, clock = self._context.services, self._context.services.clock
         if holder == self._own_index or not services.can_reach(holder):

@@ -19,6 +19,7 @@ from peermean.protocol.core.timeouts import (
     DOWN_ROUND_TRIPS,
     IDLE_ROUND_SECONDS,
     INPUT_CALL_SECONDS,
+    MIN_ROUND_TRIP_SECONDS,
     STALL_ROUND_TRIPS,
     VIEW_ROUND_TRIPS,
 )
@@ -38,6 +39,7 @@ TURN_ROUND_TRIPS = STALL_ROUND_TRIPS
 """Between the starts of two further dealers."""
 LOAD_FACTOR = 3
 """A dealer that replaces no absent one also waits for this multiple of the time of its own latest entry."""
+MIN_LONG_UPLOAD_SECONDS = TURN_ROUND_TRIPS * MIN_ROUND_TRIP_SECONDS
 QUERIED_HOLDER_COUNT = 2
 MAX_YIELD_SECONDS = 3 * INPUT_CALL_SECONDS
 """In all, until this holder has every lane mask. It allows for a call and its retries."""
@@ -289,10 +291,7 @@ class LaneMasks:
             return False
         if any(map(self._is_frozen, session_ids.union(key for key, _ in self._masks))):
             return False
-        return (
-            self._context.upload_time_share * self._estimate_upload_round_trips(session_ids)
-            > TURN_ROUND_TRIPS
-        )
+        return self._is_long(self._context.upload_time_share * self._estimate_upload_round_trips(session_ids))
 
     def _postpone_turns(self) -> None:
         """While this holder yields, the earlier dealers probably do too."""
@@ -314,10 +313,14 @@ class LaneMasks:
         """
         for dealing in filter(None, (state.dealing for state in self._shards.values())):
             upload_round_trips = self._estimate_upload_round_trips(dealing.header.scope.session_ids)
-            is_long = upload_round_trips > TURN_ROUND_TRIPS
+            is_long = self._is_long(upload_round_trips)
             if is_long and dealing.backoff.elapsed_round_trips < 2 * upload_round_trips + TURN_ROUND_TRIPS:
                 return True
         return False
+
+    def _is_long(self, upload_round_trips: float) -> bool:
+        """Compare seconds, because the uploads themselves lengthen the round trip."""
+        return upload_round_trips * self._services.clock.round_trip_seconds > MIN_LONG_UPLOAD_SECONDS
 
     def _estimate_upload_round_trips(self, session_ids: Iterable[bytes]) -> float:
         length = (1 + ROW_COUNT) * sum(map(self._context.get_aligned_length, session_ids))

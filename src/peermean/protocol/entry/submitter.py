@@ -26,6 +26,7 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.timeouts import (
     IDLE_ROUND_SECONDS,
     INPUT_CALL_SECONDS,
+    MIN_ROUND_TRIP_SECONDS,
     OUTAGE_SECONDS,
     REPORT_ROUND_TRIPS,
     REQUEST_ROUND_TRIPS,
@@ -63,6 +64,8 @@ MAX_SUSPENSION_SECONDS = INPUT_CALL_SECONDS / 2
 """For the client to send its file again, and for the node to read it."""
 MAX_BLOCKING_SECONDS = 2 * IDLE_ROUND_SECONDS
 """A suspension ends after this time if live calls wait for it."""
+MAX_COMMON_SILENCE_SECONDS = INPUT_CALL_SECONDS / 2
+"""A silent issuer is kept for this long while most others are silent too."""
 _CAUSE_RESULTS = {Cause.INVALID: WriteResult.UNAVAILABLE, Cause.OVER_BUDGET: WriteResult.OVER_BUDGET}
 
 
@@ -355,18 +358,18 @@ class Submitter:
 
     def _is_stalled(self, operation: _Operation) -> bool:
         """Return whether the attempt may be waiting for one of its sessions. Silence affects all alike."""
-        dealing, stage, age = (
-            operation.dealing,
-            operation.attempt.stage,
-            operation.backoff.elapsed_round_trips,
-        )
+        dealing, backoff, clock = operation.dealing, operation.backoff, self._services.clock
         length = sum(dealing.scope.aligned_lengths) if dealing else 0
-        upload_round_trips = self._context.estimate_upload_round_trips(length)
-        if stage is Stage.PREPARING:
+        upload_seconds = self._context.estimate_upload_round_trips(length) * clock.round_trip_seconds
+        if operation.attempt.stage is Stage.PREPARING:
             is_refused = bool(operation.refusing_holders) and not operation.attempt.is_promised
-            idle_round_trips = self._services.clock.count_round_trips() - operation.promised_at_round_trips
-            return is_refused and min(age, idle_round_trips) > STALL_ROUND_TRIPS + upload_round_trips
-        return dealing is not None and age > VIEW_ROUND_TRIPS + CONCURRENT_SHARING_COUNT * upload_round_trips
+            age = min(
+                backoff.elapsed_round_trips, clock.count_round_trips() - operation.promised_at_round_trips
+            )
+            return is_refused and age > STALL_ROUND_TRIPS and backoff.elapsed_seconds > 2 * upload_seconds
+        max_seconds = VIEW_ROUND_TRIPS * MIN_ROUND_TRIP_SECONDS + CONCURRENT_SHARING_COUNT * upload_seconds
+        is_late = backoff.elapsed_round_trips > VIEW_ROUND_TRIPS and backoff.elapsed_seconds > max_seconds
+        return dealing is not None and is_late
 
     def _split_operation(self, operation: _Operation) -> None:
         calls = self._calls.list_first_calls(operation.attempt)
@@ -481,22 +484,29 @@ class Submitter:
             for call in calls:  # Without a write quorum, a later call can still become pending.
                 if len(self._calls.list_calls(call.session_id)) > 1:
                     self._finish_call(call, WriteResult.UNDECIDED)
-        if dealing is None or dealing.scope.issuer == self._services.own_index:
-            return
-        failed_count = len(self._issuers.find_failed_issuers(dealing.scope.session_ids))
-        if has_issuer_stopped(self._context, dealing, failed_count):
-            self._replace_issuer(operation, dealing, Cause.INVALID)
-        elif attempt.stage is not Stage.PREPARING:  # That waits for the home shard, whoever the issuer is.
-            self._check_issuer(operation, dealing, failed_count)
+        if dealing and dealing.scope.issuer != self._services.own_index:
+            self._check_issuer(operation, dealing)
 
-    def _check_issuer(self, operation: _Operation, dealing: InputDealing, failed_count: int) -> None:
+    def _check_issuer(self, operation: _Operation, dealing: InputDealing) -> None:
         context, scope, distribution = self._context, dealing.scope, dealing.distribution
+        failed_count = len(self._issuers.find_failed_issuers(scope.session_ids))
         state = self._services.failure_detector.watch_peer(scope.issuer)
-        if state.is_down and distribution is None:
+        silent_seconds = self._services.clock.get_seconds() - state.heard_at_seconds
+        if (
+            state.is_suspected
+            and self._issuers.are_most_silent()
+            and silent_seconds < MAX_COMMON_SILENCE_SECONDS
+        ):
+            return
+        if has_issuer_stopped(context, dealing, failed_count):
+            self._replace_issuer(operation, dealing, Cause.INVALID)
+        elif state.is_down and distribution is None:
             self._issuers.record_outage(scope)
             self._remove_operation(operation)
-            return
-        if dealing.get_awaited_seconds() > compute_issuer_timeout(context, dealing, failed_count):
+        # The first phase waits for the home shard, whoever the issuer is.
+        elif operation.attempt.stage is not Stage.PREPARING and (
+            dealing.get_awaited_seconds() > compute_issuer_timeout(context, dealing, failed_count)
+        ):
             if not (state.is_suspected or distribution):  # After the offer, the holders can be the cause too.
                 self._services.delays.append((scope.issuer, "mask issuer"))
             self._replace_issuer(operation, dealing, Cause.INVALID)
