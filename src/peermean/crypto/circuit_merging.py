@@ -14,35 +14,29 @@ different offsets, keeps its own blocks.
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from functools import cached_property
-from itertools import accumulate, pairwise
+from itertools import pairwise
+from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
 import numpy as np
-from numpy.typing import NDArray
 
 from peermean.crypto.circuit import Circuit, Witness
 from peermean.crypto.constraint_system import PADDING_SOURCE, BlockDefinition
 from peermean.crypto.hashing import compute_digest
+from peermean.crypto.region_placement import ComponentShape, encode_shape, place_regions
 
 
-@dataclass(frozen=True)
-class _Component:
+class _Component(NamedTuple):
     blocks: dict[int, BlockDefinition]
     """By index in the source."""
     regions: dict[int, int]
     """The length of each region, by offset in the source."""
 
-    @cached_property
+    @property
     def lane_count(self) -> int:
         return max(block.lane_count for block in self.blocks.values())
-
-    @cached_property
-    def region_table(self) -> NDArray[np.intp]:
-        """The rank, the offset in the source and the length of each region."""
-        rows = [(rank, *region) for rank, region in enumerate(self.regions.items())]
-        return np.array(rows, np.intp).reshape(-1, 3)
 
     def compute_structure_digest(self) -> bytes:
         """Cover everything but the lane counts and the offsets."""
@@ -59,20 +53,14 @@ class _Component:
         return compute_digest("circuit structure", structure)
 
 
-@dataclass(frozen=True)
-class _Group:
-    """Components of one structure, whose lanes are concatenated. A shorter block is padded."""
-
-    components: list[tuple[int, _Component]]
-    """Each after the index of its source."""
-    lane_starts: list[int]
-    lane_count: int
-    offset: int
-    """The merged position of the first region. Each further one follows after `lane_count` positions."""
+class _Analysis(NamedTuple):
+    components: list[_Component] | None
+    """None if the source keeps its blocks."""
+    shape: bytes
 
 
-_cached_components: WeakKeyDictionary[Circuit, list[tuple[bytes, _Component]] | None] = WeakKeyDictionary()
-"""The results of `_analyze_source`. A holder merges the same sources for each distinct batch."""
+_cached_analyses: WeakKeyDictionary[Circuit, _Analysis] = WeakKeyDictionary()
+"""A holder merges the same sources for each distinct batch."""
 
 
 class MergedCircuit:
@@ -86,22 +74,11 @@ class MergedCircuit:
     def __init__(self, sources: Sequence[Circuit], alignment: int = 1) -> None:
         self._sources = sources
         self._is_rearranged = len(sources) > 1 or alignment > 1
-        unmerged_indexes, groups = _group_components(sources, self._is_rearranged)
-        self._unmerged_offsets: dict[int, int] = {}
-        """The merged position of each source that keeps its blocks."""
-        self._groups: list[_Group] = []
-        self.blinding_offset = 0
-        for index in unmerged_indexes:
-            self._unmerged_offsets[index] = self.blinding_offset
-            self.blinding_offset += (
-                sources[index].blinding_offset + -sources[index].blinding_offset % alignment
-            )
-        for components in groups:
-            lane_counts = [item.lane_count + -item.lane_count % alignment for _, item in components]
-            *starts, lane_count = accumulate(lane_counts, initial=0)
-            self._groups.append(_Group(components, starts, lane_count, self.blinding_offset))
-            self.blinding_offset += len(components[0][1].regions) * lane_count
-        self.position_table = self._build_position_table()
+        analyze = _get_analysis if self._is_rearranged else _keep_blocks
+        self._analyses = list(map(analyze, sources))
+        self._placement = place_regions([analysis.shape for analysis in self._analyses], alignment)
+        self.blinding_offset = self._placement.length
+        self.position_table = self._placement.regions
         """For each region, in the sources' order: its source, its start there and here, and its length."""
         self._lane_starts: list[dict[int, tuple[int, int]]] = []
         """Per source and block: the merged block, and the first lane there."""
@@ -122,29 +99,20 @@ class MergedCircuit:
                 merged.blocks[merged_index][:, start : start + values.shape[1]] = values
         return merged
 
-    def _build_position_table(self) -> NDArray[np.intp]:
-        placements = [(index, offset, 0) for index, offset in self._unmerged_offsets.items()]
-        tables = [
-            np.array([(0, 0, self._sources[index].blinding_offset)]) for index in self._unmerged_offsets
-        ]
-        for group in self._groups:
-            for (index, component), start in zip(group.components, group.lane_starts, strict=True):
-                placements.append((index, group.offset + start, group.lane_count))
-                tables.append(component.region_table)
-        if not tables:
-            return np.empty((0, 4), np.intp)
-        indexes, starts, strides = np.repeat(placements, list(map(len, tables)), axis=0).T
-        ranks, source_starts, lengths = np.concatenate(tables).T
-        table = np.column_stack((indexes, source_starts, starts + ranks * strides, lengths))
-        return table[np.lexsort((source_starts, indexes))]
-
     def _merge_blocks(self) -> Circuit:
         self._lane_starts = [{} for _ in self._sources]
         blocks: list[BlockDefinition] = []
-        for index, offset in self._unmerged_offsets.items():
-            self._append_source(blocks, index, offset)
-        for group in self._groups:
-            self._append_group(blocks, group)
+        groups = self._placement.groups.tolist()
+        placements = iter(self._placement.components.tolist())
+        members: defaultdict[int, list[tuple[int, _Component, int]]] = defaultdict(list)
+        for index, analysis in enumerate(self._analyses):
+            if analysis.components is None:
+                self._append_source(blocks, index, groups[next(placements)[0]][0])
+            for component in analysis.components or ():
+                group_index, lane_start = next(placements)
+                members[group_index].append((index, component, lane_start))
+        for group_index, components in members.items():
+            self._append_group(blocks, components, *groups[group_index])
         return Circuit(blocks, self.blinding_offset) if self._is_rearranged else self._sources[0]
 
     def _append_source(self, blocks: list[BlockDefinition], source_index: int, merged_offset: int) -> None:
@@ -154,11 +122,18 @@ class MergedCircuit:
             lane_sources = np.full(block.lane_count, source_index, np.int16)
             blocks.append(replace(block, outputs=outputs, lane_sources=lane_sources))
 
-    def _append_group(self, blocks: list[BlockDefinition], group: _Group) -> None:
-        (_, first), lane_count = group.components[0], group.lane_count
-        offsets = {offset: group.offset + rank * lane_count for rank, offset in enumerate(first.regions)}
+    def _append_group(
+        self,
+        blocks: list[BlockDefinition],
+        components: list[tuple[int, _Component, int]],
+        merged_offset: int,
+        lane_count: int,
+    ) -> None:
+        """Concatenate `components`, each between its source and its first lane. A shorter block is padded."""
+        _, first, _ = components[0]
+        offsets = {offset: merged_offset + rank * lane_count for rank, offset in enumerate(first.regions)}
         lane_sources = np.full((len(first.blocks), lane_count), PADDING_SOURCE, np.int16)
-        for (source_index, component), start in zip(group.components, group.lane_starts, strict=True):
+        for source_index, component, start in components:
             for rank, (index, block) in enumerate(component.blocks.items()):
                 self._lane_starts[source_index][index] = (len(blocks) + rank, start)
                 lane_sources[rank, start : start + block.lane_count] = source_index
@@ -167,32 +142,29 @@ class MergedCircuit:
             blocks.append(replace(block, lane_count=lane_count, outputs=outputs, lane_sources=sources))
 
 
-def _group_components(
-    sources: Sequence[Circuit], is_rearranged: bool
-) -> tuple[list[int], list[list[tuple[int, _Component]]]]:
-    """Return the indexes of the sources that keep their blocks, and the others' components by structure."""
-    unmerged_indexes = []
-    groups: defaultdict[bytes, list[tuple[int, _Component]]] = defaultdict(list)
-    for index, source in enumerate(sources):
-        if is_rearranged and source not in _cached_components:
-            _cached_components[source] = _analyze_source(source)
-        if is_rearranged and (components := _cached_components[source]) is not None:
-            for structure_digest, component in components:
-                groups[structure_digest].append((index, component))
-        else:
-            unmerged_indexes.append(index)
-    return unmerged_indexes, list(groups.values())
+def _get_analysis(source: Circuit) -> _Analysis:
+    if (analysis := _cached_analyses.get(source)) is None:
+        analysis = _cached_analyses[source] = _analyze_source(source)
+    return analysis
 
 
-def _analyze_source(source: Circuit) -> list[tuple[bytes, _Component]] | None:
-    """Return each component after its structure digest, or None if `source` must keep its blocks."""
+def _keep_blocks(source: Circuit) -> _Analysis:
+    length = source.blinding_offset
+    return _Analysis(None, encode_shape([ComponentShape(None, length, {0: length})]))
+
+
+def _analyze_source(source: Circuit) -> _Analysis:
     regions = sorted(_list_regions(source.blocks).items())
     has_overlap = any(start + length > stop for (start, length), (stop, _) in pairwise(regions))
     constraints = (constraint for block in source.blocks for constraint in block.constraints)
     coefficients = (value for constraint in constraints for value in constraint.terms.values())
     if has_overlap or not all(isinstance(value, int) for value in coefficients):
-        return None
-    return [(component.compute_structure_digest(), component) for component in _find_components(source)]
+        return _keep_blocks(source)
+    components = _find_components(source)
+    shapes = [
+        ComponentShape(item.compute_structure_digest(), item.lane_count, item.regions) for item in components
+    ]
+    return _Analysis(components, encode_shape(shapes))
 
 
 def _list_regions(blocks: Iterable[BlockDefinition]) -> dict[int, int]:

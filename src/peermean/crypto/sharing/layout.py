@@ -50,14 +50,11 @@ class BatchCircuit:
     def __init__(self, sources: Sequence[Circuit]) -> None:
         self.merged_circuit = MergedCircuit(sources, alignment=ROW_COUNT)
         self.output_length = self.merged_circuit.blinding_offset + BLINDING_LENGTH
-        self._source_lengths = [source.output_length for source in sources]
-        indexes, _, starts, lengths = self.merged_circuit.position_table.T
-        lengths = lengths + -lengths % ROW_COUNT
-        self.aligned_lengths = tuple(np.bincount(indexes, lengths, len(sources)).astype(int).tolist())
-        blinding_range = [(0, self.merged_circuit.blinding_offset, self.output_length)]
-        self.range_table = np.concatenate(
-            (np.column_stack((indexes, starts, starts + lengths)), blinding_range)
+        self._sources = sources
+        lengths, self.range_table = _align_regions(
+            self.merged_circuit.position_table, len(sources), self.merged_circuit.blinding_offset
         )
+        self.aligned_lengths: tuple[int, ...] = tuple(lengths.tolist())
         """The session index, start and stop of each range of the joint vector, in the order of the parts."""
 
     @property
@@ -77,7 +74,7 @@ class BatchCircuit:
         """Return `aligned_vector` in the order of the session's own circuit, with a zero blinding."""
         positions = self.list_source_positions(session_index)
         is_output = positions != PADDING_POSITION
-        vector = np.zeros(self._source_lengths[session_index], np.uint32)
+        vector = np.zeros(self._sources[session_index].output_length, np.uint32)
         vector[positions[is_output]] = aligned_vector[is_output]
         return vector
 
@@ -94,6 +91,20 @@ class BatchCircuit:
         for _, start, stop in self.range_table.tolist():
             vector[start:stop] = joint_vector[start:stop]
         return vector
+
+
+@compile_kernel(INPUT_INDEXES.copy(ndim=2), INTEGER, INTEGER)
+def _align_regions(
+    position_table: NDArray[np.intp], session_count: int, blinding_offset: int
+) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return each session's aligned length, and the `range_table`."""
+    lengths, ranges = np.zeros(session_count, np.intp), np.empty((len(position_table) + 1, 3), np.intp)
+    for row, (session_index, _, start, length) in enumerate(position_table):
+        aligned_length = length + -length % ROW_COUNT
+        lengths[session_index] += aligned_length
+        ranges[row] = session_index, start, start + aligned_length
+    ranges[-1] = 0, blinding_offset, blinding_offset + BLINDING_LENGTH
+    return lengths, ranges
 
 
 @compile_kernel(VECTOR, INPUT_VECTOR, INPUT_INDEXES, INPUT_INDEXES.copy(ndim=2), INTEGER)
