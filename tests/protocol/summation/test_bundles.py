@@ -19,6 +19,7 @@ from peermean.protocol.summation.frames import (
     SummationPayloads,
     SummationUpdate,
 )
+from peermean.testing.resources import Resources
 from peermean.testing.summation_network import SLOT_NUMBER, SummationNetwork
 from tests.protocol.summation import cheaters
 
@@ -153,3 +154,12 @@ def test_early_shares_of_bundles_are_bounded():
     records = network.get_engine(replica).summation._records.values()
     assert Counter(len(record.early_shares) for record in records)[1] == 2
     assert network.sum_counter("protocol_violations") == 1
+
+
+def test_peer_whose_reply_waits_behind_its_upload_has_not_failed():
+    network = SummationNetwork(
+        9, session_count=40, lane_count=2000, resources=Resources(uplink_bits_per_second=20e6)
+    )
+    network.start_members()
+    network.check_totals()
+    assert network.sum_counter("summation_failed_groups") == 0

@@ -24,7 +24,7 @@ from peermean.protocol.summation.exchange import BatchTimer
 
 MAX_BUNDLE_BYTES = 2**19
 """A replica receives up to 30 times its bundle."""
-PREFERRED_BUNDLE_BYTES = 2**17
+PREFERRED_BUNDLE_BYTES = 2**16
 PREFERRED_BUNDLE_COUNT = 4
 """Each bundle has its own replicas, which costs every holder frames, but shortens the uploads."""
 MIN_SESSIONS_PER_GROUP = 4

@@ -107,6 +107,8 @@ class PeerRecord:
     """When its latest digest arrived, or a later request for a payload left."""
     reply_seconds: float = 0.0
     """The delay of its latest acknowledgement."""
+    pending_payload_count: int = 0
+    """Those that its latest update has announced, and that have not arrived."""
     is_request_in_flight: bool = False
     """Whether a request for a reply has left since its last frame, and since the last link loss."""
     is_silent: bool = False
@@ -172,6 +174,7 @@ class Exchange:
             if not is_early:
                 self._queue_update(peer)
         self.record_frame(peer, update.slot_number)
+        record.pending_payload_count = update.payload_count
         if update.digests:
             record.is_overdue, record.upload_since_seconds = False, record.heard_at_seconds
 
@@ -185,6 +188,7 @@ class Exchange:
         self.record_frame(peer, frame.slot_number)
         record = self.peers[peer]
         record.is_payload_overdue = False
+        record.pending_payload_count -= len(frame.payloads)
         if peer != self.services.own_index:
             upload_seconds = record.heard_at_seconds - record.upload_since_seconds
             self.max_upload_seconds = max(self.max_upload_seconds or 0.0, upload_seconds)
@@ -215,7 +219,7 @@ class Exchange:
 
     def handle_link_loss(self, peer: int) -> None:
         if peer in self.peers:
-            self.peers[peer].is_request_in_flight = False
+            self.peers[peer].is_request_in_flight, self.peers[peer].pending_payload_count = False, 0
 
     def repeat_poll(self, peer: int) -> None:
         """Call it after a link loss, which may have dropped the request or its reply."""
@@ -248,7 +252,9 @@ class Exchange:
         late_peers = set()
         for peer, record in self.peers.items():
             timeout_seconds = timer.reply_timeout_seconds
-            if self.has_responded(peer, timer):
+            if record.pending_payload_count > 0:
+                timeout_seconds += timer.upload_seconds
+            elif self.has_responded(peer, timer):
                 timeout_seconds += allowance_seconds
             elif timer.is_large and record.awaited_since_seconds >= timer.started_at_seconds:
                 # Its reply waits until it has started the sessions too, which may take it a hedge.
@@ -319,7 +325,9 @@ class Exchange:
             record, now_seconds = self.peers[peer], self.services.clock.get_seconds()
             record.awaited_since_seconds = min(record.awaited_since_seconds, now_seconds)
             record.is_request_in_flight = True
-        update = SummationUpdate(self.slot_number, needs_reply, outbox.subscriptions, outbox.digests)
+        update = SummationUpdate(
+            self.slot_number, needs_reply, outbox.subscriptions, outbox.digests, len(outbox.payloads)
+        )
         self.services.send_frame(peer, update)
 
     def _flush_outboxes(self) -> None:

@@ -62,6 +62,8 @@ class SummationUpdate(BaseFrame, tag=240, frozen=True):
     """Whether the receiver must send an update at once, even an empty one."""
     subscriptions: list[Subscription]
     digests: list[ValueDigest]
+    payload_count: int = 0
+    """The payloads that follow this update. Any reply waits behind them."""
 
 
 class SummationPayloads(BaseFrame, tag=241, frozen=True):

@@ -198,16 +198,14 @@ class NeighborFilter(Receiver):
         if peer in self._payloads or not self._exchange.is_known_to_run(peer, self._timer):
             return False
         since_seconds = self._payload_sources[peer]
-        if peer in self._digests:  # Its replies wait behind the payload, so its silence means nothing.
+        if peer in self._digests:
             timeout_seconds = self._timer.hedge_seconds + self._upload_seconds
             is_late = self._timer.clock.get_seconds() - since_seconds > timeout_seconds
-            has_failed = self._exchange.peers[peer].has_lied
         else:
             is_late = self._timer.has_hedge_expired(since_seconds, SPREAD_FACTOR * self._spread_seconds)
-            has_failed = self._has_failed(peer)
         if is_late:
             self._exchange.record_overdue_payload(peer)
-        return not (is_late or has_failed)
+        return not (is_late or self._has_failed(peer))
 
     def _report_exhaustion(self) -> None:
         if not self._is_exhausted:
