@@ -1,15 +1,10 @@
 """A holder's shares and registers share their commits when many members submit. Nothing else waits."""
 
 import asyncio
-import os
-import sys
-from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
 
-from peermean.cluster.processes import disable_wakeup_preemption
-from peermean.storage import database
 from peermean.storage import store as store_module
 from peermean.storage.store import DEFERRABLE_BURST_COUNT
 from tests.node.test_database import read_values
@@ -74,20 +69,3 @@ def test_deferred_write_commits_without_any_other_event(tmp_path):
 
     with mock.patch.object(store_module, "CHECKPOINT_DELAY_SECONDS", 3600):
         asyncio.run(run_writes())
-
-
-@pytest.mark.skipif(sys.platform != "linux", reason="only Linux has SCHED_BATCH")
-def test_writer_of_a_local_cluster_preempts_other_nodes(tmp_path, monkeypatch):
-    async def commit_value():
-        async with open_store(tmp_path) as store:
-            monkeypatch.setattr(database, "_sync_data", lambda _: policies.add(os.sched_getscheduler(0)))
-            await write_value(store, "key")
-
-    def run_node():
-        disable_wakeup_preemption()
-        asyncio.run(commit_value())
-        return os.sched_getscheduler(0)
-
-    policies = set()
-    with ThreadPoolExecutor() as executor:
-        assert (executor.submit(run_node).result(), policies) == (os.SCHED_BATCH, {os.SCHED_OTHER})

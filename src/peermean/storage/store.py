@@ -23,8 +23,6 @@ import contextlib
 import errno
 import logging
 import math
-import os
-import sys
 import time
 from bisect import bisect_left, insort
 from collections.abc import Callable, Iterator, Mapping
@@ -83,13 +81,6 @@ def initialize_state_directory(directory: Path) -> None:
     with contextlib.closing(Database(directory)) as database:
         database.stage_transaction({NEW_MEMBER_KEY: b""})
         database.commit()
-
-
-def _enable_wakeup_preemption() -> None:
-    """Exempt this thread from a local cluster's SCHED_BATCH. A commit would wait for a core up to 5 times."""
-    if sys.platform == "linux" and os.sched_getscheduler(0) == os.SCHED_BATCH:
-        with contextlib.suppress(OSError):
-            os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
 
 
 class _Batch(msgspec.Struct):
@@ -459,7 +450,6 @@ class Store:
 
     def _run_writer(self) -> None:
         """Run on the writer thread. An awaited future would take three more loop iterations to report."""
-        _enable_wakeup_preemption()
         while self._commit_requests.get():
             try:
                 self._database.commit()
