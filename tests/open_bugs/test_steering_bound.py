@@ -5,6 +5,7 @@ import pytest
 
 from tests.open_bugs.test_statistics import expect_failure
 from tests.statistics.steering import search_shifts
+from tests.statistics.test_linked_steering import run_with_thin_lane
 
 
 def find_max_ratio(*arguments):
@@ -31,3 +32,9 @@ def test_bound_holds_for_the_price_of_nearly_equal_costs():
 def test_bound_holds_for_linked_prices():
     results = search_shifts("weighted price", "wide", 100, False, seed=100, claim_count=4, budget=(2, 0.9))
     assert max(np.nanmax(item.compute_adjusted_ratios("weighted price")) for item in results) <= 4
+
+
+@expect_failure("without its fifth carrier, a lane enters the budget at its default price")
+def test_bound_holds_if_a_member_closes_a_lane_with_a_distant_substitute():
+    opened, closed = (run_with_thin_lane(count, 1600, default_price=500).lanes[1] for count in (5, 4))
+    assert closed.price is None or abs(closed.price / opened.price - 1) <= 0.05
