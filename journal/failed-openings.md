@@ -1,15 +1,15 @@
-# Ending a session that lost disks stall after its manifest
+# A session that lost disks stall after its manifest stays delayed
 
 ## Problem
 
-A slot that opens a session has consumed it, so neither a skip nor the refusal of lost sessions applies. It [stayed `delayed` for good](bugs/shares-lost-after-manifest.md) if under 36 indexes kept one share, or if the members that lost their disks left its linked prices no quorum.
-Its chain then never retired, and archiving waited for it.
+A slot that opens a session has consumed it, so neither a skip nor the refusal of lost sessions applies. It [stays `delayed` for good](bugs/shares-lost-after-manifest.md) if under 36 indexes keep one share, or if the members that lost their disks leave its linked prices no quorum.
+Its chain then never retires, and archiving waits for it.
 
 Any other end competes with a result that may exist. Result votes are not stored, so a quorum may have signed one and forgotten that.
 
 ## Options
 
-They were compared by argument. Only the last was built.
+They were compared by argument. Only the last was built, and it was removed before a release.
 
 | Option | Verdict |
 |---|---|
@@ -18,25 +18,27 @@ They were compared by argument. Only the last was built.
 | The organizer cancels, with the denials of [a half-opened session](upgrade.md#ending-a-half-opened-session) | It needs an operator and that organizer, treats all members as counted, and a replaced key cannot deny |
 | A timeout starts the denials | A slow recovery looks the same, and a denial is final |
 | A new consensus on the prices, in which every member votes | Witnesses order votes by slot, and that consensus has no unused one |
-| **Notices prove the stall, and every member's denial permits a fixed fallback** | Chosen. One rule for both stalls, and no frame in a session that finishes |
+| Notices prove the stall, and every member's denial permits a fixed fallback | It gives a session two answers |
 
-`protocol/chain/failed_openings.py` has the rules.
+## The removed fallback
 
-- **A holder's share counts as lost** only if it has also lost its disk or a prekey. Otherwise the 28 indexes that may wait for offsets, and one lost disk, would void a sound session on slow uplinks.
-- **Reports precede the denials.** Otherwise the members would deny while the one with the result is absent, and could not take it from that member alone.
-- **The refusal carries the manifest's counted members.** Treating everybody as counted was the first plan. But a chain's summary is final from the manifest on, so voters of later chains would have dropped different members.
-- **The fallback withholds the linked prices,** because any other vector needs a consensus.
+Commit 117bd68b has its code and its model. After the notices, every member reported and then denied having an outcome. With all denials they certified a refusal, or the result without the linked prices.
+A member with a stored denial took any other outcome only from `F + 1` neighbors. On 9 node processes, 4 were restored just after a close, and the session was refused 9 and 12 s after they were ready.
 
-## Checks
+A model-made review found that a cheating collector can withhold the result's certificate until the fallback has one too. Everybody without a stored denial takes the first valid certificate from one peer:
 
-`tests/model/engine/failed_opening_model.py` has 3 honest members that restart, and a cheater that withholds the certificate. It holds in 420 states, and each of its 6 rules has a counterexample. It was written after the code, and has no lost denial.
-On 9 node processes, 4 were restored 0.05 to 0.15 s after a close. Two of three runs lost the shares, and were refused 9 and 12 s after the nodes were ready. The third had its result.
+| Reader | Further fault that it takes | Evidence |
+|---|---|---|
+| A node without its denial | One lost disk, at any later time | The simulator: honest nodes ended both `done` and `refused`. The model with lost disks: 12 steps |
+| A light member | None, if the cheater is its gateway | The model: 11 steps |
+| A node that fetches a damaged outcome again | That damage. It may get the prices that were withheld | Reading |
+| `session verify` | None. Both outcomes have a quorum | Reading |
 
-## Limits
+**Treating a replaced disk as a denial** closes only the first row. In the model it also stops a result that one member has kept from reaching restored ones, which a joint restore relies on.
+A second certificate cannot be excluded either: 4 restored members and 2 cheaters are a quorum of 9. The brief permits a delay and forbids two answers, so the session stays `delayed`.
 
-- Every full member that is not expelled must run. One cheater can therefore keep the session `delayed`, as before.
-- The period stays locked for the counted members. The remaining 20 or more shares determine the sum, so a second one could reveal an input.
-- If a member gets the result between its report and its denial, those that have denied need it from 3 neighbors, and may wait for good.
-- A member that loses its disk after its denial takes a certificate from one peer. If a cheater has withheld one until then, two answers exist.
-- No notice forms if the snapshot or the offsets are gone, or if both copies of the shares are damaged without another loss. Nor does a fallback while only some members have the totals, until those restart.
-- A member with a replaced key sums nothing, so it blocks the fallback without prices.
+`tests/faults/test_failed_openings.py` withholds such a certificate, and fails with the fallback.
+
+## What could still work
+
+A refusal is safe if a quorum knows that it has never voted for the result, as after moves and lost disks before the close. That needs a witnessed record before each result vote, or a proof that a process is older than the manifest.

@@ -60,7 +60,7 @@ Release 0.5.0 had no fix. An announcement has no time or slot by which a holder 
 - Inputs to the refused session must be submitted again, which the alert `not_counted` says. After a joint restore the standing submissions of that period stay paused, because a withdrawal may be lost.
 - With 20 to 28 abstaining indexes a shard takes no input, and the session still ends with those that it has. Refusing there would let 16 cheating indexes and 4 lost ones void a session.
 - Absent holders and replaced keys send no abstention, so a session waits if only they complete the 29.
-- Disks that are lost after the manifest need [another rule](failed-openings.md), because a refusal could then contradict a result.
+- Disks that are lost after the manifest can still [stall the opening or the prices](failed-openings.md). A refusal could then contradict a result.
 - If no honest node has kept a result that came after the backups, its period can run again, as in 0.4.0. Light members are not asked. The restored nodes also cannot wait for a session that was announced after their backups.
 
 ## Tests

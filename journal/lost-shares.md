@@ -43,12 +43,12 @@ It has not run with more than 40 members. An opening with 36 complete holders se
 
 ## When the shares are gone
 
-With fewer than 36 valid shares, nobody can tell the true polynomial from one that 16 cheaters support. Such a session should end before its manifest, because [a later refusal](failed-openings.md) needs every member and keeps the period locked.
+With fewer than 36 valid shares, nobody can tell the true polynomial from one that 16 cheaters support. Such a session must end before its manifest, because [a later refusal](failed-openings.md) could contradict a result.
 [Abstentions](lost-sessions.md) do that, but a holder whose disk was lost while it was off at the admission never abstained. It now does so at the close.
 Abstaining at its return was rejected: among 9 members, three such disks would stop all inputs to a session that can still finish.
 
 Moves and lost disks can still add up to 29 indexes of one sharing, while 36 indexes report. A holder could ask the others before its report whether the shares that it lacks exist.
-It does not know then which of them the manifest needs, so a superseded version could void a sound session. That was not built, so this case gets the later refusal.
+It does not know then which of them the manifest needs, so a superseded version could void a sound session. That was not built, and `tests/open_bugs/test_unfinished_openings.py` has the case.
 
 ## Checks
 

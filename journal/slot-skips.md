@@ -60,5 +60,5 @@ It holds for a session (314,018 states) and for an amendment (755), and each of 
   A rule that protects it must therefore delay every new session until all members have started. Even that fails if all were restored, because people have seen the result. `tests/open_bugs/test_restores.py` has the case.
 - A cheater that replays a slot's whole consensus to restored members, before they have a certificate, can end their notices.
 - File copies carry no mark, so their joint restore is still a restart.
-- A session whose manifest is decided is outside the gap. It ends by [another rule](failed-openings.md) if lost disks stall it, and a restored quorum agrees on those prices again.
+- A session whose manifest is decided is outside the gap. Lost disks can stall its opening or its prices for good, and a restored quorum agrees on those prices again.
 - A fork that 0.5.0 has already made, with two sessions under one sequence number, is not merged.

@@ -19,4 +19,4 @@ The tests of the first four rows are in `tests/protocol/amendments/test_joint_re
   An exact rule needs every member's announcement counts in the later chains, and a retired chain collects no confirmations.
 - An admitted session needs one confirmation for the gap and another as lost, so a node that stops in between is awaited again.
 
-These two have expected failures in `tests/open_bugs/test_restores.py`. VC3 has [its own entry](shares-lost-after-manifest.md). The tester also noted that a light member sees no reason for such a delay. That is by design: gateways pass on only a refusal's reason, because others can mention their own inputs.
+These two have expected failures in `tests/open_bugs/test_restores.py`. VC3 is open too, and has [its own entry](shares-lost-after-manifest.md). The tester also noted that a light member sees no reason for such a delay. That is by design: gateways pass on only a refusal's reason, because others can mention their own inputs.

@@ -25,5 +25,5 @@ Without the patch, that member abstains. A marked backup could be recognized, bu
 The agreement on linked prices has the same limit, because a member without its disk may have voted for other prices. A model simulated losses during a solve, two runs each.
 With 4 of 12 and 8 of 24, the session ended as fast as with 2 and 4. With 5 of 12 and 9 of 24 it stayed `delayed`, while later sessions finished.
 
-- **Test.** `tests/faults/test_slot_skips.py`. The prices now [have a fallback](shares-lost-after-manifest.md). The reported case, in `tests/faults/test_absence_limits.py`, passes with the sharded engine.
+- **Test.** `tests/faults/test_slot_skips.py`. Open: `test_linked_prices_are_agreed_after_disks_are_lost_during_the_solve` in `tests/open_bugs/test_progress.py`. The reported case, in `tests/faults/test_absence_limits.py`, passes with the sharded engine.
 - **Cost.** That of [the skip](../slot-skips.md#costs-and-limits).

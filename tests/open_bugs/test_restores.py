@@ -62,6 +62,25 @@ def test_forgotten_period_does_not_count_its_members_again(is_intact_member_late
     assert network.find_status(0, session_id).status != "done"
 
 
+@parametrize_trigger("restored_count", 1, 4, "the manifest is decided, and under 36 indexes have its shares")
+def test_session_ends_although_backups_are_restored_just_after_its_manifest(restored_count):
+    network, members = Network(9), range(9)
+    backups = create_backups(network, members[-restored_count:])
+    network.submit_inputs(session_id := network.announce_session("first"))
+    network.close_session(session_id)
+    chains = [network.get_member(member).engines[0].chain for member in members]
+    network.run_until(
+        lambda: any(chain.find_slot(bytes.fromhex(session_id)) for chain in chains), step_seconds=0.0005
+    )
+    for member, backup in backups.items():
+        network.crash(member)
+        network.nodes[member].disk = backup
+    for member in backups:
+        network.restart(member)
+    network.run_for(120)
+    assert network.find_status(0, session_id).is_final, network.find_status(0, session_id).reason
+
+
 @parametrize_trigger("is_late", False, True, "the organizer gets the refusal before the replacement")
 def test_lost_session_with_a_finished_replacement_is_not_announced_again(is_late, monkeypatch):
     network = Network()

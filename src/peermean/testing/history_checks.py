@@ -37,7 +37,7 @@ from typing import Any
 import numpy as np
 
 from peermean.crypto.sharing.parameters import READ_QUORUM
-from peermean.protocol.chain.refusals import CANCELLATION_REASON, FAILED_OPENING_REASON, LOST_SESSION_REASON
+from peermean.protocol.chain.refusals import CANCELLATION_REASON, LOST_SESSION_REASON
 from peermean.protocol.chain.slot import REPEAT_REASON
 from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.protocol.sessions.registry import compute_period_digest
@@ -112,7 +112,7 @@ def _check_refusal(history: History, session: SessionHistory) -> Iterator[Failur
         shard.count_share_indexes(intact_members) for shard in history.roster.shard_assignment.shards
     )
     for reason in (body.decode() for status, body in session.answers if status == "refused"):
-        if reason in (LOST_SESSION_REASON, FAILED_OPENING_REASON):
+        if reason == LOST_SESSION_REASON:
             if index_count >= READ_QUORUM:
                 yield "refusal", f"refused as lost, although each shard has {index_count} intact indexes"
         elif input_count >= required_count and reason != CANCELLATION_REASON:

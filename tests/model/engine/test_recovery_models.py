@@ -1,19 +1,13 @@
-"""The rules for forks after a gap, stale sessions and failed openings hold, and each is necessary."""
+"""The rules for forks after a gap and for stale sessions hold, and each is necessary."""
 
 import pytest
 
-from tests.model.engine.failed_opening_model import TWO_ANSWERS, FailedOpeningModel, OpeningRule
 from tests.model.engine.fork_model import REFUSED_RESULT, ForkModel, ForkRule
 from tests.model.engine.stale_session_model import UNOPENABLE_MANIFEST, StaleRule, StaleSessionModel
-from tests.model.engine.state_search import NO_PROGRESS, check_model
+from tests.model.engine.state_search import check_model
 
-MODELS = {OpeningRule: FailedOpeningModel, ForkRule: ForkModel, StaleRule: StaleSessionModel}
-VIOLATIONS = (
-    dict.fromkeys(OpeningRule, TWO_ANSWERS)
-    | {OpeningRule.REPORTS_PRECEDE_THE_DENIALS: NO_PROGRESS}
-    | dict.fromkeys(ForkRule, REFUSED_RESULT)
-    | dict.fromkeys(StaleRule, UNOPENABLE_MANIFEST)
-)
+MODELS = {ForkRule: ForkModel, StaleRule: StaleSessionModel}
+VIOLATIONS = dict.fromkeys(ForkRule, REFUSED_RESULT) | dict.fromkeys(StaleRule, UNOPENABLE_MANIFEST)
 
 
 @pytest.mark.parametrize("model_class", MODELS.values())

@@ -13,7 +13,7 @@ from peermean.errors import NotFoundError, PeermeanError
 from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
-from peermean.protocol.chain.refusals import FAILED_OPENING_REASON, LOST_SESSION_REASON
+from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.protocol.engine.engine import Engine
 from peermean.statistics.names import normalize_session_name
 from peermean.storage.session_table import SessionFilter
@@ -23,7 +23,6 @@ NOT_COUNTED_ALERT_SECONDS = 86_400
 SCAN_OVERLAP_SECONDS = 60
 MAX_FAILURE_COUNT = 4096
 STANDING_FAILURE_REASON = "the standing submission has failed; `peermean node status` shows why"
-_LOSS_REASONS = LOST_SESSION_REASON, FAILED_OPENING_REASON
 _REQUEST_FAILURE_REASON = "the latest submission or withdrawal has failed; its response had the cause"
 _PENDING_REASON = "too few members have confirmed the latest submission or withdrawal; keep the node running"
 
@@ -76,7 +75,7 @@ class AlertMonitor:
                 reason = f"the result omits this member: {session.exclusion_reason}"
                 alerts.append(_create_alert(session, "not_counted", reason))
             elif not self._has_other_input(session):
-                alerts.append(_create_alert(session, "not_counted", session.reason or ""))
+                alerts.append(_create_alert(session, "not_counted", LOST_SESSION_REASON))
         return alerts
 
     def _has_other_input(self, session: SessionInfo) -> bool:
@@ -101,7 +100,7 @@ class AlertMonitor:
         return engines[session.roster_version]
 
     def _may_have_lost_input(self, session: SessionInfo) -> bool:
-        if session.reason not in _LOSS_REASONS:
+        if session.reason != LOST_SESSION_REASON:
             return False
         record = self._get_engine(session).lifecycle.registry.get_record(bytes.fromhex(session.id))
         return record is not None and record.may_have_lost_input
@@ -121,7 +120,7 @@ class AlertMonitor:
         since_seconds = min(self._scanned_until_seconds, now_seconds) - SCAN_OVERLAP_SECONDS
         for row in self._sessions.find_finished_rows(max(oldest_seconds, since_seconds)):
             session = self._sessions.get_session(row.id.hex())
-            is_uncounted = session.is_counted is False or session.reason in _LOSS_REASONS
+            is_uncounted = session.is_counted is False or session.reason == LOST_SESSION_REASON
             has_request = session.has_input or session.id in self._failure_reasons
             if is_uncounted and (has_request or self._may_have_lost_input(session)):
                 self._uncounted_sessions[session.id] = session

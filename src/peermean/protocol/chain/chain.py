@@ -19,7 +19,6 @@ from peermean.protocol.chain.admitted_sessions import AdmittedSessions
 from peermean.protocol.chain.checkpoint import Checkpoint
 from peermean.protocol.chain.counted_members import CountedMembers
 from peermean.protocol.chain.eligibility import Eligibility
-from peermean.protocol.chain.failed_openings import FailedOpenings, Stall
 from peermean.protocol.chain.grace_period import PendingRequestReports
 from peermean.protocol.chain.input_migration import InputMigration
 from peermean.protocol.chain.inputs import InputRequests
@@ -34,7 +33,6 @@ from peermean.protocol.chain.result_run import ResultCallback
 from peermean.protocol.chain.rules import SlotRules
 from peermean.protocol.chain.slot import Slot, SlotServices
 from peermean.protocol.chain.slot_skips import SlotSkips
-from peermean.protocol.chain.transitions import SessionStage
 from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.frames import Finished, encode
@@ -49,9 +47,7 @@ from peermean.protocol.core.slots import (
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, MAX_LAG_SECONDS
 from peermean.protocol.entry.prekey_store import ChainPosition
-from peermean.protocol.instance.certificate import ResultCertificate
 from peermean.protocol.instance.context import SCRATCH_PREFIX
-from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.lineage.succession import Succession
@@ -126,13 +122,6 @@ class Chain:
         self.loss_confirmations = LossConfirmations(
             services, self._find_undecided_sessions, self.others.find_expelled_mask, self._handle_confirmation
         )
-        self.failed_openings = FailedOpenings(
-            services,
-            self._find_stall,
-            self._is_stall_permanent,
-            self.others.find_expelled_mask,
-            self._certify_fallback,
-        )
         self.skips = SlotSkips(
             services,
             lambda: self.eligibility.slot_number,
@@ -170,10 +159,7 @@ class Chain:
         self._counted_members = CountedMembers(
             services.roster, registry, outcomes, self._find_value, self._may_have_voted
         )
-        self._on_result = on_result
-        self._shared = SlotServices(
-            services, self.sessions, router, self._apply_decision, self._handle_result
-        )
+        self._shared = SlotServices(services, self.sessions, router, self._apply_decision, on_result)
         self._latest_value: SlotValue | None = None
         self._head_active_at_seconds = math.inf
         self._close_times: dict[bytes, float] = {}
@@ -317,7 +303,6 @@ class Chain:
         for listener in self.finish_listeners:
             listener(session_id)
         self.loss_confirmations.remove_session(session_id)
-        self.failed_openings.remove_session(session_id)
         self.queue_update()
 
     def request_admissions(self) -> None:
@@ -414,33 +399,6 @@ class Chain:
             and session_id in self._registry.unfinished
         )
         return UndecidedSessions(NO_GAP, tuple(sorted(lost_ids)))
-
-    def _find_stall(self) -> Stall | None:
-        """Return the first opened session that lacks its totals or needs an agreement on prices."""
-        for _, slot in sorted(self.slots.items()):
-            for opening in slot.decided.openings if slot.decided else ():
-                state = self.sessions.states.get(session_id := opening.admission.session_id)
-                if state and self.sessions.is_unfinished(session_id):
-                    has_totals = state.stage is SessionStage.SUMMED
-                    if opening.needs_price_agreement or not has_totals:
-                        return Stall(session_id, has_totals)
-        return None
-
-    def _is_stall_permanent(self, stall: Stall) -> bool:
-        if not stall.has_totals:
-            return self.pipeline.repair.shares.lost_shares.has_unrecoverable_share(stall.session_id)
-        slot, detectors = self.find_slot(stall.session_id), self._services.vote_witnesses.detectors
-        return slot is not None and any(detector.is_state_lost(slot.number) for detector in detectors)
-
-    def _certify_fallback(self, stall: Stall) -> None:
-        if slot := self.find_slot(stall.session_id):
-            slot.certify_fallback(stall.session_id)
-
-    def _handle_result(
-        self, progress: SessionProgress, part: SessionPart | None, certificate: ResultCertificate
-    ) -> None:
-        if not self.failed_openings.is_denied(progress):
-            self._on_result(progress, part, certificate)
 
     def _handle_confirmation(self) -> None:
         gap = self.succession.unconfirmed_gap
@@ -592,8 +550,6 @@ class Chain:
             self._services.lineage.update_chains()  # An earlier chain may have to defer a session.
 
     def _handle_totals(self, session_id: bytes, totals: PassTotals) -> None:
-        if self.failed_openings.read_denial(session_id) == Stall(session_id, has_totals=False):
-            return
         if session_id in self._registry.unfinished and (slot := self.find_slot(session_id)):
             self.sessions.mark_summed(session_id)
             slot.context.call_soon(partial(slot.add_totals, session_id, totals))

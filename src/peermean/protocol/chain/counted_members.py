@@ -15,7 +15,7 @@ import numpy as np
 
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.eligibility import Eligibility
-from peermean.protocol.chain.refusals import FAILED_OPENING_REASON, HALF_OPENED_REASON
+from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap
 from peermean.protocol.sessions.outcome import verify_outcome
@@ -63,11 +63,7 @@ class CountedMembers:
             if other.refusal == HALF_OPENED_REASON:  # Its sums may have been opened, with any member's input.
                 mask[:] = True
             is_later = other.slot_number is not None and other.slot_number >= eligibility.slot_number
-            if (
-                session_id == record.session_id
-                or other.refusal not in (None, FAILED_OPENING_REASON)
-                or is_later
-            ):
+            if session_id == record.session_id or other.refusal is not None or is_later:
                 continue
             is_counted = np.zeros_like(mask)
             if other.finished_at is not None:

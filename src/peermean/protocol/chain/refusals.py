@@ -15,11 +15,6 @@ LOST_SESSION_REASON = (
     "too many holders have lost or restored their disks, so its inputs must be submitted to a new session; "
     "if it was still open, its organizer's node announces one"
 )
-FAILED_OPENING_REASON = (
-    "too many holders have lost its shares since its close, and its sums may have been opened in part; "
-    "announce another period"
-)
-"""Its outcome has the members that the manifest has counted, and their period stays locked."""
 MIN_HISTORY_INPUT_RATIO = 0.5
 """A protected session needs this fraction of the inputs that any history has had."""
 

@@ -30,10 +30,9 @@ class ResultRun(Endpoint):
         first_collector: int,
         on_result: ResultCallback,
         session_ids: Sequence[bytes],
-        purpose: str = "result run",
     ) -> None:
         consensus_id = compute_consensus_id(services.roster, slot_number)
-        instance_id = consensus_id + compute_digest(purpose, consensus_id, tuple(session_ids))
+        instance_id = consensus_id + compute_digest("result run", consensus_id, tuple(session_ids))
         super().__init__(InstanceContext(services, slot_number, instance_id, self.dispatch))
         self.session_ids = session_ids
         self.results: dict[bytes, tuple[SessionProgress, SessionPart | None]] = {}

@@ -16,7 +16,7 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.admitted_sessions import AdmittedSessions
 from peermean.protocol.chain.agreement import AgendaAgreement
 from peermean.protocol.chain.amendment_rules import decode_expelled
-from peermean.protocol.chain.refusals import FAILED_OPENING_REASON, HALF_OPENED_REASON, find_eligible_members
+from peermean.protocol.chain.refusals import HALF_OPENED_REASON, find_eligible_members
 from peermean.protocol.chain.result_run import PricedResultRun, ResultCallback, ResultRun
 from peermean.protocol.chain.rules import SlotRules
 from peermean.protocol.chain.values import Opening, SlotValue
@@ -68,9 +68,6 @@ class Slot(Endpoint):
         self._sessions = shared.sessions
         self._first_runs: dict[bytes, ResultRun] = {}
         """Per session, the run that all members start at the decision."""
-        self._fallback_ids: set[bytes] = set()
-        self._unpriced_progress: dict[bytes, SessionProgress] = {}
-        """Per session with linked prices and totals, its result if those prices are withheld."""
         self._is_joint_run_late = False
         self._split_at_round_trips = 0.0
         self._add_steps(*self.agreement.consensus.steps)
@@ -99,21 +96,6 @@ class Slot(Endpoint):
         if self.decided is not None and session_id not in self._first_runs:
             self._start_refusal_run(self.decided, [(session_id, HALF_OPENED_REASON)])
 
-    def certify_fallback(self, session_id: bytes) -> None:
-        """Refuse an opened session, or withhold its linked prices (`failed_openings`). It is idempotent."""
-        opening = self.decided.find_opening(session_id) if self.decided else None
-        if self.decided is None or opening is None or session_id in self._fallback_ids:
-            return
-        self._fallback_ids.add(session_id)
-        shared, counted = self._shared, SessionOpening(b"", opening.counted, (), b"", b"", b"", 0)
-        progress = self._unpriced_progress.get(session_id) or _create_refusal(
-            session_id, FAILED_OPENING_REASON, counted
-        )
-        run = ResultRun(
-            shared.services, self.number, self.decided.coordinator, shared.on_result, [session_id], "fallback"
-        )
-        self._add_run(run).add_result(progress, None)
-
     def update_state(self) -> None:
         """Take every step that has become possible. It is idempotent."""
         if (value := self.decided) is None:
@@ -134,8 +116,6 @@ class Slot(Endpoint):
             raise ValueError(f"slot {self.number} does not open session {session_id.hex()}")
         part, run = self._sessions.load_part(opening.admission), self._first_runs[session_id]
         part.add_opening(self._build_opening(self.decided, opening, totals, part.plan.spec))
-        if opening.needs_price_agreement:
-            self._unpriced_progress[session_id] = part.progress
         run.add_part(part)
         if len(run.session_ids) == 1:
             return
@@ -186,7 +166,12 @@ class Slot(Endpoint):
     def _start_refusal_run(self, value: SlotValue, refusals: Sequence[tuple[bytes, str]]) -> None:
         run = self._start_run(value.coordinator, [session_id for session_id, _ in refusals])
         for session_id, reason in refusals:
-            run.add_result(_create_refusal(session_id, reason), None)
+            run.add_result(
+                SessionProgress(
+                    session_id, b"", b"", 0, refusal=reason, format_version=REFUSAL_FORMAT_VERSION
+                ),
+                None,
+            )
 
     def _start_run(self, first_collector: int, session_ids: Sequence[bytes]) -> ResultRun:
         shared = self._shared
@@ -229,7 +214,3 @@ class Slot(Endpoint):
             prices=b"",
             session_index=0,
         )
-
-
-def _create_refusal(session_id: bytes, reason: str, opening: SessionOpening | None = None) -> SessionProgress:
-    return SessionProgress(session_id, b"", b"", 0, opening, reason, REFUSAL_FORMAT_VERSION)

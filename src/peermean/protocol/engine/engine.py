@@ -79,7 +79,7 @@ class Engine(Runtime):
         self.add_components(ObservationRecorder(self.services, self.lifecycle.registry, self.chain.sessions))
         self.add_components(LightService(self.chain), self.chain.abstentions, self.chain.loss_confirmations)
         self.add_components(self.chain.barrier, self.chain.admission_requests, self.chain.pending_requests)
-        self.add_components(self.chain.skips, *self.chain.failed_openings.components)
+        self.add_components(self.chain.skips)
         self.owner.input_listeners += self.chain.request_admissions, self.chain.pending_requests.send_report
 
     @property

@@ -6,7 +6,7 @@ from itertools import filterfalse
 
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.protocol.chain.chain import Chain
-from peermean.protocol.chain.refusals import FAILED_OPENING_REASON, HALF_OPENED_REASON, LOST_SESSION_REASON
+from peermean.protocol.chain.refusals import HALF_OPENED_REASON, LOST_SESSION_REASON
 from peermean.protocol.core.frames import (
     MAX_FINISHED_COUNT,
     AnnouncementReply,
@@ -219,11 +219,7 @@ class SessionLifecycle:
             self.inventory.publish_inventory()  # The neighbors may have further decisions.
         elif record := self.registry.unfinished.get(frame.result_id):
             verified = self._verify_reply(frame)
-            if (
-                self.outcome_poll.accept_earlier_outcome(peer, record)
-                if is_frozen_outcome(frame.outcome)
-                else self.chain.failed_openings.accept_outcome(peer, verified)
-            ):
+            if not is_frozen_outcome(frame.outcome) or self.outcome_poll.accept_earlier_outcome(peer, record):
                 self._services.counters["fetched_outcomes"] += 1
                 self._run_session_job(
                     record.session_id, partial(self._finish_session, record, verified, None)
@@ -407,8 +403,6 @@ class SessionLifecycle:
             record.is_counted = record.exclusion_reason is None
         elif verified.refusal == LOST_SESSION_REASON:
             record.may_have_lost_input = self.chain.may_have_lost_input(record)
-        elif verified.refusal == FAILED_OPENING_REASON:
-            record.may_have_lost_input = verified.is_counted(services.own_index)
         self.registry.finish_session(record, verified.refusal)
         self.outcomes.add_outcome(record, verified)
         self.chain.inputs.finish_session(record)  # Before the outcome settles the locks.

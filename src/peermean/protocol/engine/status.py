@@ -39,10 +39,6 @@ UNKNOWN_INPUT_REASON = (
 _DAMAGED_INPUT_REASON = (
     "this node's copy of its submission was damaged on its disk; what was acknowledged still holds"
 )
-_FAILED_OPENING_REASON = (
-    "too many members have lost their disks or shares since its close. It ends once every node has confirmed "
-    "that it has no result; start the awaited nodes, or expel the members that will not return"
-)
 _MIGRATION_REASON = "it waits for members to share the inputs that they stored before the upgrade"
 _HALF_OPENED_REASON = (
     "an earlier release had begun to open or cancel it, so a second run could reveal costs or change its "
@@ -116,9 +112,6 @@ class StatusBuilder:
             status, reason, phase = "delayed", _HALF_OPENED_REASON, "queued"
         elif members := chain.loss_confirmations.list_missing_members(record.session_id):
             status, reason, phase = "delayed", chain.loss_confirmations.describe_delay(members), "queued"
-            awaited_names = [self._roster.members[item].name for item in members[:MAX_AWAITED_MEMBER_COUNT]]
-        elif members := chain.failed_openings.list_missing_members(record.session_id):
-            status, reason, phase = "delayed", _FAILED_OPENING_REASON, "mixing"
             awaited_names = [self._roster.members[item].name for item in members[:MAX_AWAITED_MEMBER_COUNT]]
         elif chain.skips.is_resuming and slot is None:
             status, reason, phase = "delayed", RECOVERY_MESSAGE, "queued"

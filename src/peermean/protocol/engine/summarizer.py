@@ -5,7 +5,7 @@ from collections.abc import Callable
 import numpy as np
 
 from peermean.protocol.chain.chain import Chain
-from peermean.protocol.chain.refusals import FAILED_OPENING_REASON, HALF_OPENED_REASON
+from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.core.quorum import decode_bitmap, encode_bitmap
 from peermean.protocol.core.timeouts import SEAL_TIMEOUT_SECONDS
 from peermean.protocol.lineage.summaries import ChainSummary, SessionSummary
@@ -46,7 +46,7 @@ class Summarizer:
         """Return whom the session has counted, which is empty for a refusal. Return None if that is open."""
         if record.refusal == HALF_OPENED_REASON:  # Its sums may have been opened, with any member's input.
             return encode_bitmap(np.ones(self._roster.total_member_count, np.bool_))
-        if record.refusal not in (None, FAILED_OPENING_REASON):
+        if record.refusal is not None:
             return b""
         if record.finished_at is not None:
             outcome = self._outcomes.read_outcome(record.session_id)

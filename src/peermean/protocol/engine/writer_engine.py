@@ -101,9 +101,6 @@ class _ObservedSlot(Slot):
     def refuse_half_opened_session(self, session_id: bytes) -> None:
         return
 
-    def certify_fallback(self, session_id: bytes) -> None:
-        return
-
     def update_state(self) -> None:
         return
 

@@ -40,8 +40,6 @@ class PrekeyStore:
     def __init__(self, services: Services, directory: PrekeyDirectory) -> None:
         self.get_chain_position: Callable[[], ChainPosition] = lambda: ChainPosition(0, 0)
         """The engine's chain replaces it."""
-        self.has_missed_key = False
-        """Whether this process has needed a prekey that its disk lacks, as after a move."""
         self._services = services
         self._host = host = services.host
         self._directory = directory
@@ -65,9 +63,7 @@ class PrekeyStore:
         """Return the key pair for an offset's `prekey`, or None if it is lost, deleted or false."""
         if not prekey:
             return self._roster_key
-        key = next((key for key in self._keys.values() if key.public_key == prekey), None)
-        self.has_missed_key |= key is None
-        return key
+        return next((key for key in self._keys.values() if key.public_key == prekey), None)
 
     def start(self) -> None:
         if not self._is_holder:

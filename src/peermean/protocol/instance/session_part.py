@@ -48,7 +48,7 @@ class SessionPart:
     @property
     def opening(self) -> SessionOpening:
         """Raises ConflictError if the session was refused."""
-        if self.progress.opening is None or self.progress.refusal is not None:
+        if self.progress.opening is None:
             raise ConflictError(f"the session was refused: {self.progress.refusal}")
         return self.progress.opening
 

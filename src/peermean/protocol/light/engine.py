@@ -254,7 +254,7 @@ class LightEngine:
         self.registry.finish_session(record, verified.refusal)
         self.inputs.finish_session(record, may_be_outdated)
         self.submissions.locks.settle_lock(
-            record, verified.is_counted(own_index), verified.refusal == HALF_OPENED_REASON
+            record, bool(record.is_counted), verified.refusal == HALF_OPENED_REASON
         )
         self.entry.finish_session(record.session_id)
 

@@ -51,14 +51,6 @@ class BlindedShares(msgspec.Struct, array_like=True, frozen=True, forbid_unknown
     """By share index."""
 
 
-class HelperReport(msgspec.Struct, array_like=True, frozen=True, forbid_unknown_fields=True):
-    """Why a helper has not answered."""
-
-    missing_dealers: frozenset[int]
-    """Those from which it has no valid blinding yet."""
-    has_lost_share: bool = False
-
-
 _subject_decoder = msgspec.msgpack.Decoder(RecoverySubject)
 
 
@@ -139,22 +131,11 @@ class RecoveryHelper:
             for item in subject.create_keys(Kind.BLINDING, subject.dealers):
                 self._exchange.fetcher.fetch_key(item, [item.member], is_required=True)
 
-    def serve_report(self, peer: int, key: FetchKey, argument: bytes) -> HelperReport:
+    def serve_missing_dealers(self, peer: int, key: FetchKey, argument: bytes) -> list[int]:
+        """Return the dealers from which this helper has no valid blinding yet."""
         if (request := self._requests.get(key.digest)) is None:
-            return HelperReport(frozenset(), self.has_lost_share(self._decode_subject(peer, key, argument)))
-        return HelperReport(frozenset(request.subject.dealers).difference(request.commitment_digests))
-
-    def has_lost_share(self, subject: RecoverySubject) -> bool:
-        """A holder that has kept its disk and its prekeys may only be waiting for an offset."""
-        entry, session_id = self._entry, subject.session_id
-        slot_number = entry.context.sessions[session_id].slot_number
-        has_loss = (
-            entry.context.prekey_store.has_missed_key
-            or self._services.rollback_detector.is_state_lost(slot_number)
-            or entry.registers.may_predate_restore(slot_number)
-        )
-        shares = entry.shares.read_held_shares(session_id, subject.shard_index, subject.sharing_id)
-        return has_loss and shares is None and self.is_opening_overdue(session_id)
+            return []
+        return [dealer for dealer in request.subject.dealers if dealer not in request.commitment_digests]
 
     def _remove_request(self, target: int) -> None:
         if request := self._requests.pop(self._request_digests.pop(target, b""), None):

@@ -8,8 +8,7 @@
 The target decodes 36 blinded shares with equal commitments, so 20 honest helpers determine its share. It
 learns nothing else, unless the dealers collude, and those could interpolate the sharing anyway. So a holder
 need not prove a loss. Nothing is stored, and no share is sent twice. An attempt that times out is replaced by
-one without the dealers that the helpers have reported as `MISSING_DEALERS`. Those reports also show if too
-few indexes have kept the share; see `chain.failed_openings`.
+one without the dealers that the helpers have reported as `MISSING_DEALERS`.
 
 It begins once a manifest's opening is overdue, because any 36 complete holders make it unnecessary. A target
 has one attempt at a time, which bounds every uplink's load. journal/lost-shares.md has the alternatives.
@@ -24,7 +23,7 @@ import msgspec
 from peermean.crypto.field import ELEMENT_SIZE
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.crypto.sharing.opening import ShareDecoder
-from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, READ_QUORUM, SHARE_COUNT
+from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, SHARE_COUNT
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
 from peermean.protocol.entry.component import EntryComponent
@@ -33,7 +32,6 @@ from peermean.protocol.entry.header import SharingId
 from peermean.protocol.repair.blinded_shares import (
     REQUEST_COST_BYTES,
     BlindedShares,
-    HelperReport,
     RecoveryHelper,
     RecoverySubject,
 )
@@ -62,8 +60,6 @@ class _Attempt:
     deadline_round_trips: float
     missing_dealers: dict[int, frozenset[int]] = field(default_factory=dict)
     """By helper, from its latest report."""
-    lost_helpers: set[int] = field(default_factory=set)
-    """Those that have reported the loss of their own share."""
     decoders: dict[bytes, ShareDecoder] = field(default_factory=dict)
     """By commitment digest. A cheating dealer can commit to several blindings."""
 
@@ -88,32 +84,25 @@ class LostShareRecovery:
         self._queues: defaultdict[tuple[bytes, int], _Queue] = defaultdict(_Queue)
         """By session and shard index."""
         self._attempt: _Attempt | None = None
-        self._unrecoverable_ids: dict[bytes, SharingId] = {}
-        """By session, a sharing whose shares have been lost by all but fewer than `READ_QUORUM` indexes."""
         self._dealer_failure_counts: Counter[int] = Counter()
         share_provider = Provider(
             BlindedShares,
             self.helper.serve_blinded_shares,
             self._consume_blinded_shares,
-            self._encode_subject,
+            lambda _: msgspec.msgpack.encode(self._get_attempt().subject),
             is_secret=True,
             cost_bytes=REQUEST_COST_BYTES,
         )
         exchange.add_provider(Kind.BLINDED_SHARES, share_provider)
         exchange.add_provider(
             Kind.MISSING_DEALERS,
-            Provider(HelperReport, self.helper.serve_report, self._consume_report, self._encode_subject),
+            Provider(frozenset[int], self.helper.serve_missing_dealers, self._consume_missing_dealers),
         )
 
     def add_sharing(self, session_id: bytes, shard_index: int, sharing_id: SharingId) -> None:
         self._queues[session_id, shard_index].sharing_ids.append(sharing_id)
 
-    def has_unrecoverable_share(self, session_id: bytes) -> bool:
-        sharing_id = self._unrecoverable_ids.get(session_id)
-        return sharing_id is not None and self._is_required(session_id, sharing_id)
-
     def finish_session(self, session_id: bytes) -> None:
-        self._unrecoverable_ids.pop(session_id, None)
         self.helper.finish_session(session_id)
         for key in [key for key in self._queues if key[0] == session_id]:
             del self._queues[key]
@@ -130,9 +119,6 @@ class LostShareRecovery:
     def _get_attempt(self) -> _Attempt:
         assert self._attempt is not None, "a fetch has outlived its attempt"
         return self._attempt
-
-    def _encode_subject(self, key: FetchKey) -> bytes:
-        return msgspec.msgpack.encode(self._get_attempt().subject)
 
     def _list_keys(self, subject: RecoverySubject, kind: Kind) -> list[FetchKey]:
         return subject.create_keys(kind, self._exchange.list_other_holders(subject.shard_index))
@@ -197,21 +183,15 @@ class LostShareRecovery:
         self._services.counters["repair_failed_recoveries"] += 1
         attempt.queue.failure_count += 1
         attempt.queue.sharing_ids.rotate(-1)
-        if self.helper.has_lost_share(attempt.subject):
-            attempt.lost_helpers.add(self._services.own_index)
-        if SHARE_COUNT - self._shards[shard_index].count_share_indexes(attempt.lost_helpers) < READ_QUORUM:
-            self._unrecoverable_ids[attempt.subject.session_id] = attempt.subject.sharing_id
         for holder in self._exchange.list_other_holders(shard_index):
             accusers = [helper for helper, dealers in reports.items() if holder in dealers]
             is_accused = self._shards[shard_index].count_share_indexes(accusers) > PRIVACY_THRESHOLD
             self._dealer_failure_counts[holder] += is_accused or holder not in reports
 
-    def _consume_report(self, helper: int, key: FetchKey, report: HelperReport) -> bool:
+    def _consume_missing_dealers(self, helper: int, key: FetchKey, dealers: frozenset[int]) -> bool:
         attempt = self._get_attempt()
-        attempt.missing_dealers[helper] = report.missing_dealers.intersection(attempt.subject.dealers)
-        if report.has_lost_share:
-            attempt.lost_helpers.add(helper)
-        return not report.missing_dealers
+        attempt.missing_dealers[helper] = dealers.intersection(attempt.subject.dealers)
+        return not dealers
 
     def _consume_blinded_shares(self, helper: int, key: FetchKey, answer: BlindedShares) -> bool:
         attempt, share_indexes = self._get_attempt(), self._shards[key.shard_index].share_indexes
