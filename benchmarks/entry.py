@@ -78,8 +78,9 @@ def run_case(arguments, session, session_count):
         session_ids[:] = [network.open_session() for _ in range(session_count)]
         network.simulation.run_until(lambda: all(map(network.has_lane_masks, session_ids)))
 
-    def submit_inputs(owner):
-        network.check_committed(*(network.submit_input(owner, key, witness=witness) for key in session_ids))
+    def submit_inputs(owner, omitted_index=None):
+        keys = [key for index, key in enumerate(session_ids) if index != omitted_index] or session_ids
+        network.check_committed(*(network.submit_input(owner, key, witness=witness) for key in keys))
 
     def withdraw_inputs(owner):
         network.check_committed(*(network.withdraw_input(owner, key) for key in session_ids))
@@ -88,6 +89,9 @@ def run_case(arguments, session, session_count):
         "admission, lane masks of all shards": [open_sessions] * 3,
         "first entry of a process": [partial(submit_inputs, owner) for owner in owners],
         "later entry": [partial(submit_inputs, owner) for owner in owners],
+        "later entry, each without another session": [
+            partial(submit_inputs, owner, index) for index, owner in enumerate(owners)
+        ],
         "withdrawal": [partial(withdraw_inputs, owner) for owner in owners],
     }
     for name, actions in steps.items():

@@ -138,5 +138,5 @@ The remainder is mostly shares and offsets that a late holder stores or fetches.
 
 - A longer wait for late receipts under load would save most of those offsets. The issuer's timeout must then grow too, and only a run on many machines can tune both.
 - Only one shard needs a true lane mask. The others could have packed masks that cancel against it, which would cut the lane masks from 558 to 303 MB with 6 shards (computed).
-- A holder needs the binding fingerprints only in combination. Sending them per session to the verifiers alone would save a fifth of a batch's bytes, and needs a new soundness argument.
+- Sending the binding fingerprints to the verifiers alone was [built later](fingerprint-root.md), with [other work on the holders](speed-holder.md).
 - A longer interval between a holder's witness records would save most of their frames, but lengthens the time in which a rollback goes undetected.
