@@ -76,10 +76,10 @@ The approval is the read option `approve_terms`, which every interface passes on
 
 A session with markets needs one approval per member and table. So does a changed catalog of ZIP codes or markets, for an export, and a narrowed range near a member's costs, which includes most results of `propose-ranges`.
 
-Milliseconds for a plain file with 2,000 lanes, in memory, one run on a shared 32-core machine. Parsing alone takes 0.8.
+Before it was [made faster](speed-request.md), in milliseconds for a plain file with 2,000 lanes, in memory, one run on a shared 32-core machine. Parsing alone takes 0.8.
 
 | Known topic and limits | New topic | First catalog | Changed limits | New limits after 500 others |
 |---|---|---|---|---|
 | 1.0 | 1.5 | 8 | 10 | 65 |
 
-Changed limits read the file three times, also for a large export, until they are approved. A store keeps 80 kB per catalog of that size, and 8 kB per topic, and deletes none.
+Changed limits read the file three times, also for a large export, until they are approved. A store keeps 48 to 64 kB per catalog of that size, and 12 bytes per served lane and topic, and deletes none.
