@@ -1,5 +1,7 @@
 """A coordinator can neither omit a concurrent history from an admission, nor add a superseded one."""
 
+from itertools import permutations
+
 import pytest
 from msgspec.structs import replace
 
@@ -62,3 +64,18 @@ def test_members_that_lack_a_concurrent_history_do_not_stall_the_topic(uninforme
         node = simulation.nodes[(get_coordinator(simulation) + offset) % len(MEMBERS)]
         node.host.delete_prefix("lock/history/")
     assert len(run_together(simulation, "ABCD")[0].contributors) == len(MEMBERS)
+
+
+def test_results_that_arrive_out_of_order_leave_no_superseded_history_to_propose():
+    simulation = Simulation(len(MEMBERS), seed=1)
+    outcomes = [run_together(simulation, "A" + lane)[0] for lane in "BCDEF"]
+    list_latest_ids(simulation)
+    records = [item.summarize_history(simulation.roster) for item in outcomes]
+    for index, order in enumerate(permutations(records)):
+        node = simulation.nodes[index % len(MEMBERS)]
+        histories = node.engine.lifecycle.histories
+        node.host.delete_prefix("lock/history/")
+        for record in order:
+            histories.add_history("topic", record)
+        assert histories.list_latest_ids("topic") == [outcomes[-1].session_id]
+    assert run_together(simulation, "AG")[0].history_ids == (outcomes[-1].session_id,)

@@ -12,8 +12,7 @@ from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, PROPAGATION_SECONDS
 from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.sessions.announcement import verify_close
 from peermean.protocol.sessions.deadlines import Deadlines
-from peermean.protocol.sessions.history import HistoryStore
-from peermean.protocol.sessions.history_ancestry import is_history_merged
+from peermean.protocol.sessions.history import HistoryStore, compute_topic_digest
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 
 
@@ -109,7 +108,7 @@ class Eligibility:
         latest_ids = self._histories.list_latest_ids(record.topic)
         added_ids = (key for key in history_ids[1:] if key not in latest_ids)
         omitted_ids = (key for key in latest_ids[1:] if key not in history_ids and not self._is_recent(key))
-        is_merged = partial(is_history_merged, self._histories, record.topic, history_ids)
+        is_merged = partial(self._histories.is_merged, compute_topic_digest(record.topic), history_ids)
         return (
             self._is_history_newest(record, history_ids[0] if history_ids else b"")
             and not any(map(is_merged, added_ids))

@@ -177,13 +177,54 @@ class HistoryStore:
         versions = {int(key.removeprefix(prefix) or 0) for key in self._host.list_keys(prefix)}
         for version in sorted({own_version, *(item for item in versions if item > own_version)}):
             stored = self._read_stored_ranks(topic_digest, version)
-            if (ranks := _select_latest_ranks([*stored, rank])) != stored:
+            if (ranks := self._drop_ancestors(topic_digest, _select_latest_ranks([*stored, rank]))) != stored:
                 self._host.write(
                     _get_latest_key(topic_digest, version), encode(ranks if version else ranks[0])
                 )
         for key in self._host.list_lost_keys(prefix):
             if int(key.removeprefix(prefix) or 0) < own_version:  # Perhaps no running version can repair it.
                 self._host.write(key, b"")
+
+    def is_merged(self, topic_digest: bytes, history_ids: Sequence[bytes], session_id: bytes) -> bool | None:
+        """Return whether one of `history_ids` derives from the history of `session_id`, or None if unknown.
+
+        It is unknown if a record between them is missing, names no parents because of its format, or may
+        have left that history out because of `MAX_HISTORY_COUNT`.
+        """
+        min_sort_key = self._read_rank(topic_digest, session_id).sort_key
+        pending_ids, visited_ids = list(history_ids), set(history_ids)
+        is_complete = len(history_ids) < MAX_HISTORY_COUNT
+        while pending_ids:
+            rank = self._read_rank(topic_digest, pending_ids.pop())
+            if not rank.roster_version:
+                is_complete = False
+            elif rank.sort_key > min_sort_key:  # A history ranks above all its parents.
+                if session_id in rank.parent_ids:
+                    return True
+                is_complete &= len(rank.parent_ids) < MAX_HISTORY_COUNT
+                pending_ids += (key for key in rank.parent_ids if key not in visited_ids)
+                visited_ids.update(rank.parent_ids)
+        return False if is_complete else None
+
+    def _read_rank(self, topic_digest: bytes, session_id: bytes) -> HistoryRank:
+        """Unlike `read_record`, it writes no deferred record, so an update of the index can call it."""
+        if (item := self._deferred.get(session_id)) and item.topic_digest == topic_digest:
+            return item.rank
+        stored = self._host.read(_get_key(topic_digest, session_id))
+        return msgspec.msgpack.decode(stored, type=HistoryRecord).rank if stored else HistoryRank()
+
+    def _drop_ancestors(self, topic_digest: bytes, ranks: list[HistoryRank]) -> list[HistoryRank]:
+        """A record can arrive after its child has left the index. Voters reject an admission that names it.
+
+        One of the newest generation has no child, so the sessions of a batch cost no read.
+        """
+        history_ids, newest = [rank.session_id for rank in ranks], ranks[0]
+        return [
+            rank
+            for rank in ranks
+            if (rank.roster_version, rank.generation) == (newest.roster_version, newest.generation)
+            or not self.is_merged(topic_digest, history_ids, rank.session_id)
+        ]
 
     def _write_record(self, topic_digest: bytes, record: HistoryRecord) -> None:
         self._host.write(_get_key(topic_digest, record.rank.session_id), encode(record))
@@ -225,7 +266,7 @@ class HistoryStore:
 
 
 def _select_latest_ranks(ranks: Iterable[HistoryRank]) -> list[HistoryRank]:
-    """Return those from which no other derives, newest first. Merging an unknown ancestor is harmless."""
+    """Return those that are no parent of another, newest first."""
     ordered = sorted(set(ranks), key=lambda rank: rank.sort_key, reverse=True)
     parent_ids = {parent_id for rank in ordered for parent_id in rank.parent_ids}
     concurrent = [rank for rank in ordered[1:] if rank.roster_version and rank.session_id not in parent_ids]
