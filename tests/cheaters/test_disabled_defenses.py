@@ -59,6 +59,11 @@ def test_false_offsets_block_the_opening_without_the_recovery(monkeypatch):
     assert list_failed_checks(create_trial("false-offsets")) == {"progress"}
 
 
+def test_disclosures_repair_false_offsets_without_the_recovery_of_lost_shares(monkeypatch):
+    monkeypatch.setattr(LostShareRecovery, "add_sharing", lambda *_: None)
+    assert not list_failed_checks(create_trial("false-offsets"))
+
+
 def test_proposer_omits_an_input_unless_the_signers_check_the_reports(monkeypatch):
     def accept_proposal(shard, proposal, resolvers):
         for session_id, session in proposal.sessions.items():

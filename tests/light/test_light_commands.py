@@ -331,6 +331,26 @@ def test_request_fails_at_once_if_its_member_is_expelled_meanwhile(cluster, tmp_
         assert client.get_result(session_id).lanes[0].mean == 100
 
 
+def test_correction_is_not_counted_if_its_key_is_replaced_meanwhile(cluster, tmp_path, monkeypatch):
+    config_file = join_light_member(cluster, tmp_path / "old", "replaced")
+    run_command("init", "replaced", "--light", "--directory", tmp_path / "new")
+    session_id = open_session(cluster, "replacement")
+    submit_costs(config_file, session_id)
+    request_file = tmp_path / "new" / "replaced.request.json"
+
+    async def record_and_replace(*arguments):
+        await record_request(*arguments)
+        await asyncio.to_thread(approve_changes, cluster, "--update", request_file)
+
+    monkeypatch.setattr("peermean.light.sessions.record_request", record_and_replace)
+    with pytest.raises(ForbiddenError):
+        submit_costs(config_file, session_id, cost=890)
+    close_session(cluster, session_id)
+    with cluster.nodes[0].create_client() as client:
+        result = client.get_result(session_id)
+    assert (result.counted[-1], result.lanes[0].mean) == ("replaced", 1120 / 11)
+
+
 def test_suspended_member_keeps_its_earlier_sessions_and_gets_no_later_one(cluster, tmp_path):
     config_file = join_light_member(cluster, tmp_path, "suspended")
     counting_id, other_id = open_session(cluster, "suspension"), open_session(cluster, "withdrawal")
