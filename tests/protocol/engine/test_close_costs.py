@@ -1,11 +1,15 @@
-"""Joint closes and standby proposers: the frames that they save, and the checks of their senders."""
+"""Joint closes, standby proposers and paced reports: what they save, and the checks of their senders."""
+
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from peermean.protocol.core.frames import MAX_JOINT_CLOSE_COUNT, JointClose, encode
+from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
 from peermean.protocol.sessions.announcement import sign_close
 from peermean.protocol.snapshot.frames import ReportRequest
+from peermean.protocol.snapshot.report_batcher import ReportBatcher
 from peermean.protocol.snapshot.reporter import list_proposers
 from peermean.testing.checked_network import CheckedNetwork
 from tests.protocol.engine.support import MEMBER, MEMBER_COUNT
@@ -122,3 +126,34 @@ def test_only_a_standby_proposer_may_request_reports(network):
     first, _, standby, *others = list_proposers(network.roster, 0)
     assert count_violations(network, standby, ReportRequest(0), others[-1]) == 0
     assert count_violations(network, first, ReportRequest(0), others[-1]) == 1
+
+
+@pytest.mark.parametrize("is_stalled", [False, True])
+def test_paced_batch_waits_for_all_results_of_the_previous_one_unless_a_session_stalls(is_stalled):
+    clock = SimpleNamespace(round_trip_seconds=1.0, now=0.0, estimate_idle_round_trip_seconds=lambda: 0.0)
+    clock.get_seconds = clock.count_round_trips = lambda: clock.now
+    clock.call_later = lambda _, callback: callback()
+    batches, session_ids = [], [bytes([index]) for index in range(20)]
+    batcher = ReportBatcher(clock, batches.append)
+    for session_id in session_ids:
+        batcher.open_session(session_id)
+    for batch in (session_ids[:1], session_ids[1:3], session_ids[3:4]):
+        batcher.add_sessions(batch)
+    batcher.remove_session(session_ids[2])
+    for session_id in session_ids[:2]:
+        batcher.finish_session(session_id)
+    assert len(batches) == 2
+    if is_stalled:
+        clock.now += STALL_ROUND_TRIPS
+        batcher.release_due_sessions()
+    else:
+        batcher.finish_session(session_ids[2])
+    assert batches[2:] == [session_ids[3:4]]
+
+
+def test_holders_that_are_no_quorum_reserve_their_view_at_the_freeze(network):
+    pool = network.get_engine(0).chain.pool
+    assert not pool.expects_proposal(bytes(32))
+    large_network = CheckedNetwork(420, seed=7)
+    holder = list_proposers(large_network.roster, 0)[0]
+    assert large_network.get_engine(holder).chain.pool.expects_proposal(bytes(32))

@@ -35,7 +35,7 @@ class ReportBatcher:
     """Calls `on_batch` with the added sessions. It does so at once if no other open session can follow.
 
     While an earlier batch is late, later sessions also wait for its certificates. So the batches grow with
-    the load, and the work per second does not. In a long series they wait for its result too, except for as
+    the load, and the work per second does not. In a long series they wait for its results too, except for as
     many batches as overlap on idle members because of the network's latency.
     """
 
@@ -50,7 +50,7 @@ class ReportBatcher:
         """When the held sessions are due, however many follow."""
         self._release_times = deque([-math.inf] * 2, maxlen=2)
         self._running_batches: dict[frozenset[bytes], float] = {}
-        """The clock's count of round trips, for each released batch without a finished session."""
+        """The clock's count of round trips, for the unfinished sessions of each released batch."""
         self._series_length = 0
         """The released batches since this member last had none to hold or to await."""
         self._timer_number = 0
@@ -69,9 +69,12 @@ class ReportBatcher:
 
     def finish_session(self, session_id: bytes) -> None:
         """A cancelled session may still be held. No outcome would end a later batch of it."""
-        self._running_batches = {
-            ids: at for ids, at in self._running_batches.items() if session_id not in ids
-        }
+        for ids in [ids for ids in self._running_batches if session_id in ids]:
+            released_at = self._running_batches.pop(ids)
+            if other_ids := ids - {session_id}:
+                # They can need a further slot, but one that stalls must not hold back the series for long.
+                latest = self._clock.count_round_trips() + STALL_ROUND_TRIPS - MAX_PACING_ROUND_TRIPS
+                self._running_batches[other_ids] = min(released_at, latest)
         self.remove_session(session_id)
 
     def add_sessions(self, session_ids: Iterable[bytes]) -> None:
