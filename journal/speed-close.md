@@ -159,7 +159,17 @@ The last row shows how little slack there is: the slow machines are about 95% bu
 | Paced | 1.4, 1.8, 2.8 | 2 |
 
 Pacing is faster on each seed: it takes 0.37 to 0.85 of the time, and at most 0.77 over any four seeds.
-On the slow seeds a batch's sessions finish in different slots. The first result already releases the next batch, so slots still overlap. Waiting for the last result was not tried.
+On the slow seeds a batch's sessions finish in different slots. The first result already releases the next batch, so slots still overlap.
+
+Later changes of the close and the entry raised that series' mean from 1.9 to 2.5 s on 8 seeds. No single cause was found: neither the hold of a joint close nor the standby proposers made a difference.
+A batch now waits for the previous one's last result, but at most 8 round trips after its first.
+
+| Slowest result, s | Seeds 0 to 7: mean, worst | Seeds 8 to 15 |
+|---|---|---|
+| Paced by the first result | 2.5, 3.2 | 2.9, 3.5 |
+| **By the last result** | 2.0, 2.4 | 2.4, 3.5 |
+| By the first, with a report timeout of 6 round trips | 2.3, 3.0 | |
+| By the first, with a coordinator that waits 4 round trips for further snapshots | 2.3, 3.0 | |
 
 On 24 node processes with 200 lanes and 6 cores of a busy host, both versions at the same time, the p99 fell from 5.0 and 5.7 s to 1.9 and 2.6 s. A burst took 3.0 and 3.3 s there.
 On 3 cores, far beyond the capacity, it was 13.9 and 11.8 s before, and **9.8 and 23.5 s** after. Other jobs shared those cores unevenly: the series' first, lone close took twice as long in the last run. Relative to that close, pacing gained nothing there.
@@ -183,10 +193,10 @@ With 1,000 simulated members and 105 us per frame, the manifest came 0.08 s earl
 
 ## What remains
 
-- The closes of a burst take 0.25 to 0.35 s to reach all holders, against 0.05 s for one. They are 40 HTTP requests, and each costs every member a signature check, a write and a log line.
+[Joint closes](speed-joint-close.md), [sums of votes](speed-vote-sums.md) and [standby proposers](speed-standby-proposers.md) came later.
+
 - The strategy `slow` still adds about 1 s: it delays its proposal for 5 round trips, and forces a second slot. Its neighbors could skip a proposal that omits complete sessions, for about 0.4 s (computed). That was not built.
 - If both first proposers of a shard answer probes but withhold their offers, a burst waits 6 round trips. Two silent ones are replaced sooner.
-- 20 invalid votes cost a collector about 130 pairings (computed), once per slot.
 - A coordinator that stalls an admission still costs 24 round trips.
 - On 20 Mbit/s uplinks a burst's proposal may take longer than 3 round trips, and the late deliveries then follow. This was not measured.
 
