@@ -163,3 +163,12 @@ def test_peer_whose_reply_waits_behind_its_upload_has_not_failed():
     network.start_members()
     network.check_totals()
     assert network.sum_counter("summation_failed_groups") == 0
+
+
+def test_sources_that_await_a_repair_are_replaced_before_any_round():
+    network = SummationNetwork(300, session_count=16, lane_count=2000)
+    waiting_holders = {holder for shard in network.assignment.shards for holder in shard.holders[::4]}
+    network.start_members(waiting_holders, has_shares=False)
+    network.start_members(set(range(300)) - waiting_holders)
+    network.check_totals()
+    assert network.sum_counter("summation_share_hedges") == 0

@@ -20,6 +20,8 @@ from peermean.protocol.summation.topology import order_holders
 
 SPARE_SHARE_COUNT = 4
 """They replace 4 late shares, or correct 2 false ones, without a further hop."""
+LATE_SOURCE_ROUND_TRIPS = 0.25
+"""From the quorum of digests until a source without one is replaced. It may be slow, or await a repair."""
 PUSH_TIMEOUT_FACTOR = 2
 """After this many reply timeouts without a quorum, a replica subscribes to the shares that it expected."""
 
@@ -141,11 +143,28 @@ class ShareCollector(Receiver):
             self._on_value(encode_vector(vector))
             return
         if self._quorum_at_seconds == math.inf and len(decoder.answered_indexes) >= READ_QUORUM:
-            self._quorum_at_seconds = self._timer.clock.get_seconds()
+            clock = self._timer.clock
+            self._quorum_at_seconds = clock.get_seconds()
+            if len(self._sources) < len(self._holders):
+                clock.call_later(
+                    LATE_SOURCE_ROUND_TRIPS * clock.round_trip_seconds, self._replace_late_sources
+                )
         if self._half_basis_at_seconds == math.inf and 2 * len(decoder.shares) >= decoder.basis_size:
             self._half_basis_at_seconds = self._timer.clock.get_seconds()
         if decoder.is_disputed and not any(map(self._is_usable_source, self._list_awaited_sources())):
             self.subscribe_to_all()
+
+    def _replace_late_sources(self) -> None:
+        """Ask for the shares that the basis lacks. A source that is uploading will answer afterwards."""
+        if self.decoder.vector is not None:
+            return
+        shard, peers = self._shard, self._exchange.peers
+        answered = {shard.holders[index] for index in self.decoder.answered_indexes}
+        responsive = answered.union(peer for peer in self._sources if peers[peer].pending_payload_count > 0)
+        for holder in filter(self._is_usable_source, filter(answered.__contains__, self._holders)):
+            if shard.count_share_indexes(self._sources & responsive) >= self.decoder.basis_size:
+                return
+            self._request_shares([holder])
 
     def _list_awaited_sources(self) -> set[int]:
         return self._sources & self._subscriptions.keys()
