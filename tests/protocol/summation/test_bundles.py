@@ -172,3 +172,11 @@ def test_sources_that_await_a_repair_are_replaced_before_any_round():
     network.start_members(set(range(300)) - waiting_holders)
     network.check_totals()
     assert network.sum_counter("summation_share_hedges") == 0
+
+
+def test_silent_replica_is_replaced_before_any_round():
+    network = SummationNetwork(300, session_count=4, lane_count=4000)
+    network.install_cheaters({network.assignment.shards[1].groups[0][0]: cheaters.SilentReplica})
+    network.start_members()
+    network.check_totals(timeout_seconds=0.095)
+    assert network.sum_counter("summation_payload_hedges") > 0

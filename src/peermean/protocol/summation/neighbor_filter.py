@@ -17,7 +17,7 @@ from peermean.crypto.sharing.parameters import GROUP_THRESHOLD
 from peermean.membership.roster import FAULT_BOUND
 from peermean.membership.shards import Group
 from peermean.protocol.summation.frames import Key, Payload
-from peermean.protocol.summation.receiver import Receiver, SessionContext
+from peermean.protocol.summation.receiver import LATE_SOURCE_ROUND_TRIPS, Receiver, SessionContext
 
 LARGE_BATCH_POLLED_GROUP_COUNT = 3
 """After a failure. Its members are busy, so more polls would delay the values."""
@@ -80,6 +80,10 @@ class NeighborFilter(Receiver):
             self._accepted_digest = digest
             self._upload_seconds = self._exchange.estimate_upload_seconds(self._timer)
             self._payload_sources = dict.fromkeys(self._payload_sources, now_seconds)
+            if self._digests.keys().isdisjoint(self._payload_sources):
+                clock = self._timer.clock
+                delay_seconds = LATE_SOURCE_ROUND_TRIPS * clock.round_trip_seconds + self._spread_seconds
+                clock.call_later(delay_seconds, self._replace_late_sources)
             self._deliver_value()
 
     def add_payload(self, peer: int, payload: Payload) -> None:
@@ -170,9 +174,16 @@ class NeighborFilter(Receiver):
                 return
         self._fetch_payload()
 
+    def _replace_late_sources(self) -> None:
+        sources = self._payload_sources
+        if self._digests.keys().isdisjoint(sources) and not any(map(self._is_uploading, sources)):
+            self._request_next_source()
+
     def _fetch_payload(self) -> None:
-        if any(map(self._is_payload_expected, self._payload_sources)):
-            return
+        if not any(map(self._is_payload_expected, self._payload_sources)):
+            self._request_next_source()
+
+    def _request_next_source(self) -> None:
         peers = [
             peer
             for group in self._groups

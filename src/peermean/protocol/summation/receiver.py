@@ -9,6 +9,9 @@ from peermean.protocol.summation.exchange import BatchTimer, Exchange
 from peermean.protocol.summation.frames import Key, Payload, Subscription
 from peermean.protocol.summation.topology import Topology
 
+LATE_SOURCE_ROUND_TRIPS = 0.25
+"""From the quorum of digests until a source without one is replaced. It may be slow, or await a repair."""
+
 
 @dataclass(frozen=True)
 class SessionContext:
@@ -74,6 +77,10 @@ class Receiver(ABC):
         """Return whether a peer may have failed, or become unusable, since the previous call."""
         revision, self._verdict_revision = self._verdict_revision, self._exchange.verdict_revision
         return revision != self._verdict_revision
+
+    def _is_uploading(self, peer: int) -> bool:
+        """Return whether `peer` has announced payloads, behind which its digest may be waiting."""
+        return self._exchange.peers[peer].pending_payload_count > 0
 
     def _is_usable_source(self, peer: int) -> bool:
         return not (self._exchange.peers[peer].is_payload_overdue or self._has_failed(peer))

@@ -15,13 +15,11 @@ from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, READ_QUORUM, R
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.shards import Group, Shard
 from peermean.protocol.summation.frames import Key, Kind, Payload
-from peermean.protocol.summation.receiver import Receiver, SessionContext
+from peermean.protocol.summation.receiver import LATE_SOURCE_ROUND_TRIPS, Receiver, SessionContext
 from peermean.protocol.summation.topology import order_holders
 
 SPARE_SHARE_COUNT = 4
 """They replace 4 late shares, or correct 2 false ones, without a further hop."""
-LATE_SOURCE_ROUND_TRIPS = 0.25
-"""From the quorum of digests until a source without one is replaced. It may be slow, or await a repair."""
 PUSH_TIMEOUT_FACTOR = 2
 """After this many reply timeouts without a quorum, a replica subscribes to the shares that it expected."""
 
@@ -158,9 +156,9 @@ class ShareCollector(Receiver):
         """Ask for the shares that the basis lacks. A source that is uploading will answer afterwards."""
         if self.decoder.vector is not None:
             return
-        shard, peers = self._shard, self._exchange.peers
+        shard = self._shard
         answered = {shard.holders[index] for index in self.decoder.answered_indexes}
-        responsive = answered.union(peer for peer in self._sources if peers[peer].pending_payload_count > 0)
+        responsive = answered.union(filter(self._is_uploading, self._sources))
         for holder in filter(self._is_usable_source, filter(answered.__contains__, self._holders)):
             if shard.count_share_indexes(self._sources & responsive) >= self.decoder.basis_size:
                 return
