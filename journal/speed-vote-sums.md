@@ -22,7 +22,7 @@ Its scheduler is round-robin, so it overstates how long a collector waits for it
 | Verify at 16 votes beyond the quorum, publish without a job, and bisect only until a quorum is valid | Kept. With three invalid votes among 200, the quorum needs 12 pairings instead of 30. **By itself it gained little:** 0.49 to 0.42 s for one session, in one run each |
 | Relays bundle the frames of several votes | The reads and the bisection remain (computed) |
 | Relays add votes without verifying them | One invalid vote voids a sum, and its honest relay gets the blame |
-| Any last relay verifies and adds | **Failed** in its tests. Sums with a common voter cannot be added, so one cheater that sent its valid vote to every relay voided all sums but one |
+| Any last relay verifies and adds | **Failed.** Sums with a common voter cannot be added. In a test, one false sum suppressed all that it overlapped. A cheater could do the same by sending its valid vote to every relay |
 | **Only the voter's ancestor two edges from the collector verifies and adds, and each vote once** | Chosen. The sums are disjoint, and the collector rejects a voter from another branch |
 | Hold votes for 12 ms instead of 6 | No difference |
 | Send the backup its votes only after a round trip | About 1.5 ms per member (computed), and a stalled coordinator would cost more |
