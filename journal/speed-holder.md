@@ -34,7 +34,16 @@ Old and new ran at the same time, four times, on a host with a load of about 50.
 | MB sent; stored by the holders, 40 sessions | 16.0; 18.3 | 12.8; 11.6 | |
 | The same for one session | 1.08; 0.55 | 1.08; 0.46 | |
 
-**The goal of 2.5 times is about met for a real burst, and missed for a lone entry.** No frame was removed from an entry without faults.
+On 1,000 nodes, in ms per node before the close, one run each. The second has all other changes of its time, and other machines: its signature checks, whose code is unchanged, took 11 to 32% longer in all.
+
+| | `Share`, before; after | `Register` | Signature checks |
+|---|---|---|---|
+| 40 sessions with a history | 869; 542 | 99; 94 | 70; 78 |
+| 40 new topics | 912; 764 | 129; 146 | 104; 138 |
+| One session | 156; 135 | 52; 68 | 58; 70 |
+
+Relative to the signature checks, the two handlers gained 1.7, 1.5 and 1.2 times. The first row also had fewer bytes per share than the root explains.
+**So the goal of 2.5 times is missed.** Only the simulator's distinct batches come near it. No frame was removed from an entry without faults.
 
 ## What each change gains
 
@@ -70,3 +79,4 @@ Old and new ran at the same time, four times, on a host with a load of about 50.
 For one session, signature checks are 30% of the two handlers' samples, and the key exchange 4%. No other line exceeds 5%: a share takes 270 Python calls on cold caches.
 Even without any Python, the 29 ms of the limit are over a third of the earlier 80 on a quiet host, so a lone entry can hardly gain 2.5 times with these certificates.
 For 40 sessions, storing takes 28% of a share, its checks 22%, and the header 11%. Each session has its own key and running sum, so those loops touch 40 cold objects each.
+Of the 542 ms on 1,000 nodes, storing takes 186, the checks 136, the header 66, and the first use of each session's layout 55.
