@@ -39,6 +39,9 @@ Commit 1ae10b34 alternated three times with itself plus only the changes below. 
 The aim was a factor of 2.5. The burst with a history has 2.7, **new topics only 1.4, and one session 1.6.** Most of the gain undoes the regression.
 Against release 0.5.0, that burst's p99 was 5.8, 5.7 and 4.3 s instead of 6.7, 5.5 and 6.8 s, and its peak 157 to 163 MB instead of 169 to 174. The host's load fell during the last run.
 
+On 1,000 nodes, one run each and with everybody's changes, the same sum before the close went from 2,245 to 1,048 ms with a history, from 1,260 to 1,201 for new topics, and from 117 to 84 for one session.
+The second run's machines seem slower: the nearly unchanged prover took 175 instead of 123 ms for new topics. So these runs confirm only the gain in the terms check, from 1,162 to 104 ms.
+
 ## What each change gains
 
 Rows with three values are alternated runs in one process, for 40 sessions of 1,000 members. The others are from single profiles of the 16 nodes, where differences under 20% are noise.
