@@ -40,15 +40,15 @@ class ScriptedHost:
         self._schedule_event(max(delay_seconds, 0.001), 0.0, callback)
 
     def send_frame(self, peer, frame):
-        if isinstance(decode_frame(frame), Probe):
+        if isinstance(probe := decode_frame(frame), Probe):
             self.probed_peers.append(peer)
             if peer in self.answer_delays:
                 delay_seconds = self._get_remaining_stall_seconds() + self.answer_delays[peer]
-                self._schedule_event(delay_seconds, 0.0005, partial(self.deliver_reply, peer))
+                self._schedule_event(delay_seconds, 0.0005, partial(self.deliver_reply, peer, probe.number))
 
-    def deliver_reply(self, peer):
+    def deliver_reply(self, peer, number=0):
         self.detector.record_frame(peer)
-        self.detector.handle_probe(peer, ProbeReply(b"first"))
+        self.detector.handle_probe(peer, ProbeReply(b"first", number))
 
     def start_stall(self, duration_seconds):
         self.stalled_until_seconds = self.simulation.now_seconds + duration_seconds
@@ -158,6 +158,28 @@ def test_lasting_starvation_stretches_timeouts_up_to_a_limit(host):
         host.start_stall(10)
         host.run_for(10.01)
     assert host.clock.round_trip_seconds == MAX_ROUND_TRIP_SECONDS
+
+
+@pytest.mark.parametrize("delay_seconds", [1.5, 2.5, 3.1, 6.1])
+def test_round_trip_follows_lasting_queues_also_beyond_the_probe_interval(host, delay_seconds):
+    host.answer_delays = dict.fromkeys(NEIGHBORS, delay_seconds)
+    host.run_for(40)
+    estimates = []
+    for _ in range(100):
+        host.run_for(0.2)
+        estimates.append(host.clock.round_trip_seconds)
+    assert sorted(estimates)[25] >= min(delay_seconds, MAX_ROUND_TRIP_SECONDS)
+
+
+def test_one_late_answer_of_each_neighbor_stretches_timeouts_only_briefly(host):
+    host.answer_delays = dict.fromkeys(NEIGHBORS, 2.5)
+    host.awaited_peers = NEIGHBORS
+    host.run_for(0.5)
+    host.answer_delays = dict.fromkeys(NEIGHBORS, 0.002)
+    host.run_for(2.3)
+    assert host.clock.round_trip_seconds < 5 * MIN_ROUND_TRIP_SECONDS
+    host.run_for(3)
+    assert host.clock.round_trip_seconds == MIN_ROUND_TRIP_SECONDS
 
 
 def test_changed_incarnation_reveals_a_restart(host):

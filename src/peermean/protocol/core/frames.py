@@ -21,10 +21,14 @@ class Probe(BaseFrame, tag=0, frozen=True):
     """Asks for a `ProbeReply` at once. A changed `incarnation` reveals a restart of the sender."""
 
     incarnation: bytes
+    number: int = 0
+    """A repeated probe has the same."""
 
 
 class ProbeReply(BaseFrame, tag=1, frozen=True):
     incarnation: bytes
+    number: int = 0
+    """That of the probe."""
 
 
 class Direct(BaseFrame, tag=2, frozen=True):

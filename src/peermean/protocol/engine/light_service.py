@@ -92,7 +92,7 @@ class LightService(Component):
 
     def _handle_probe(self, peer: int, probe: Probe) -> None:
         """The tunnel reports a restart, so the reply needs no incarnation."""
-        self.services.send_frame(peer, ProbeReply(b""))
+        self.services.send_frame(peer, ProbeReply(b"", probe.number))
 
     def _handle_prekey_query(self, peer: int, query: PrekeyQuery) -> None:
         if self.services.own_index not in self.services.roster.placements[peer].issuers:

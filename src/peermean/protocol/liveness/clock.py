@@ -23,14 +23,18 @@ from peermean.protocol.core.timeouts import (
     MAX_ROUND_TRIP_SECONDS,
     MIN_ROUND_TRIP_SECONDS,
     PEAK_HALF_LIFE_SECONDS,
+    PROBE_INTERVAL_SECONDS,
     QUIET_ROUND_SECONDS,
     TOLERATED_LATENESS_SECONDS,
 )
 
 TIMER_PRECISION_SECONDS = 0.001
 ANSWER_MARGIN_FACTOR = 1.5
+MAX_SAMPLE_SECONDS = 2 * MAX_ROUND_TRIP_SECONDS
+"""A sample above the longest round trip keeps that for longer, because the next one is also later."""
 MAX_GROWTH_FACTOR = 3
-"""One sample is at most this many times the estimate, because it may be a pause rather than load."""
+"""One sample is at most this many times the estimate, because it may be a pause rather than load. A
+neighbor's second slow answer in a row shows load, and counts up to the time of the first."""
 
 
 @dataclass(slots=True)
@@ -59,6 +63,8 @@ class Clock:
         self._host = host
         self._on_round = on_round
         self._answer_peaks = {neighbor: _Peak() for neighbor in neighbors}
+        self._latest_answers: dict[int, tuple[float, float]] = {}
+        """Per neighbor, the time of its latest answer, and how long that took."""
         self._own_peak = _Peak(min_seconds=0.0)
         self._stalled_seconds = 0.0
         self._round_due_at_seconds = self._round_started_at_seconds = host.get_monotonic_seconds()
@@ -131,7 +137,12 @@ class Clock:
     def record_answer(self, peer: int, elapsed_seconds: float) -> None:
         if peak := self._answer_peaks.get(peer):
             max_seconds = MAX_GROWTH_FACTOR * self.get_peer_round_trip_seconds(peer)
-            seconds = min(elapsed_seconds, max_seconds, MAX_ROUND_TRIP_SECONDS)
+            answered_at_seconds, previous_seconds = self._latest_answers.get(peer, (-math.inf, 0.0))
+            self._latest_answers[peer] = self.get_seconds(), elapsed_seconds
+            gap_seconds = self.get_seconds() - elapsed_seconds - answered_at_seconds
+            if gap_seconds < 2 * PROBE_INTERVAL_SECONDS + min(previous_seconds, MAX_SAMPLE_SECONDS):
+                max_seconds = max(max_seconds, previous_seconds)
+            seconds = min(elapsed_seconds, max_seconds, MAX_SAMPLE_SECONDS)
             peak.add_sample(seconds, self.get_seconds(), hold_factor=1 + ANSWER_MARGIN_FACTOR)
 
     def call_later(self, delay_seconds: float, callback: Callback) -> None:

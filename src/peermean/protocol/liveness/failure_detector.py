@@ -41,7 +41,11 @@ class PeerState:
     awaited_since_seconds: float | None = None
     """The first round since its last frame in which a probe was due. Earlier, that may not have left."""
     probed_at_seconds: float | None = None
-    """When the unanswered probe was sent."""
+    """When the first unanswered probe was sent."""
+    probe_number: int = 0
+    """Of that probe. A late answer to the repeat of an earlier one would make the round trip look short."""
+    repeated_at_seconds: float = -math.inf
+    """When the latest probe was sent."""
 
     @property
     def health(self) -> str:
@@ -60,8 +64,7 @@ class FailureDetector:
         self._host = host
         self._clock = clock
         self._on_peer_change = on_peer_change
-        incarnation = host.generate_random_bytes(INCARNATION_SIZE)
-        self._probe, self._reply = encode(Probe(incarnation)), encode(ProbeReply(incarnation))
+        self._incarnation = host.generate_random_bytes(INCARNATION_SIZE)
 
     @property
     def _interval_seconds(self) -> float:
@@ -102,14 +105,14 @@ class FailureDetector:
         """Answer a probe, or record its round trip. Return whether the peer has restarted."""
         state, now_seconds = self.peers.get(peer) or PeerState(), self._clock.get_seconds()
         if isinstance(frame, Probe):
-            self._host.send_frame(peer, self._reply)
+            self._host.send_frame(peer, encode(ProbeReply(self._incarnation, frame.number)))
             # The peer's probes make this member's unnecessary, except to measure the round trip.
             if (
                 peer in self._neighbors
                 and now_seconds - state.measured_at_seconds > 2 * self._interval_seconds
             ):
                 self._send_probe(peer, state, now_seconds)
-        elif state.probed_at_seconds is not None:
+        elif state.probed_at_seconds is not None and frame.number == state.probe_number:
             self._clock.record_answer(peer, now_seconds - state.probed_at_seconds)
             state.probed_at_seconds, state.measured_at_seconds = None, now_seconds
         has_restarted = state.incarnation not in (b"", frame.incarnation)
@@ -150,6 +153,9 @@ class FailureDetector:
         )
 
     def _send_probe(self, peer: int, state: PeerState, now_seconds: float) -> None:
-        if state.probed_at_seconds is None or now_seconds - state.probed_at_seconds >= PROBE_INTERVAL_SECONDS:
-            state.probed_at_seconds = now_seconds
-            self._host.send_frame(peer, self._probe)
+        if state.probed_at_seconds is None:
+            state.probed_at_seconds, state.probe_number = now_seconds, state.probe_number + 1
+        elif now_seconds - state.repeated_at_seconds < PROBE_INTERVAL_SECONDS:
+            return
+        state.repeated_at_seconds = now_seconds
+        self._host.send_frame(peer, encode(Probe(self._incarnation, state.probe_number)))
