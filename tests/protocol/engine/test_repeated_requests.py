@@ -75,6 +75,28 @@ def test_only_a_prompt_repeat_resumes_the_dealing_of_a_failed_call(
     assert finish_session(network, session_id) == MEMBERS
 
 
+@pytest.mark.parametrize("repeat_count", [1, 2])
+def test_batch_continues_only_if_all_its_failed_calls_are_repeated(network, repeat_count):
+    session_ids = [network.open_session(OTHERS, topic=str(number)) for number in range(3)]
+    submitter, signatures = network.get_engine(MEMBER).chain.pipeline.entry.submitter, []
+    submitter.handle_signature = lambda *arguments: signatures.append(arguments)
+    calls = [network.submit_input(MEMBER, session_id) for session_id in session_ids]
+    network.simulation.run_until(lambda: len(signatures) >= GROUP_THRESHOLD, step_seconds=0.001)
+    del submitter.handle_signature
+    attempt_count = count_attempts(network)
+    for session_id in session_ids[:2]:
+        run_on_member(
+            network, MEMBER, lambda engine, key=session_id: engine.chain.inputs.end_call(bytes.fromhex(key))
+        )
+    for arguments in signatures:
+        run_on_member(network, MEMBER, lambda _, arguments=arguments: submitter.handle_signature(*arguments))
+    repeats = [network.submit_input(MEMBER, session_id) for session_id in session_ids[:repeat_count]]
+    network.simulation.wait_for_acknowledgement(calls[2], *repeats)
+    assert count_attempts(network) == attempt_count + (repeat_count == 1)
+    expected = [MEMBERS, MEMBERS if repeat_count == 2 else OTHERS, MEMBERS]
+    assert [finish_session(network, session_id) for session_id in session_ids] == expected
+
+
 def test_suspended_dealing_does_not_count_without_a_repeat(network):
     session_id = network.open_session(OTHERS)
     time_out_before_the_certificate(network, session_id)

@@ -8,7 +8,7 @@ from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.dealer import Dealer
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.debouncer import MAX_HOLD_SECONDS
-from peermean.protocol.entry.lane_masks import LANE_MASK_COUNT
+from peermean.protocol.entry.lane_masks import LANE_MASK_COUNT, list_dealer_orders
 from peermean.protocol.register.versions import Rank
 from peermean.testing.entry_network import EntryNetwork
 from tests.protocol.entry.support import OWNER, drop_type, list_issuers, open_ready_session, record_type
@@ -111,7 +111,9 @@ def test_further_dealers_of_long_lane_masks_do_not_wait_for_a_slow_upload_on_fas
 def test_long_sharings_give_no_offsets_to_paused_holders_that_no_dealer_knows():
     network = EntryNetwork(72, lane_count=2000)
     issuer = list_issuers(network)[0]
-    first_dealers = {holder for shard in network.assignment.shards for holder in shard.holders[:3]}
+    first_dealers = {
+        holder for order in list_dealer_orders(network.assignment.shards) for holder in order[:3]
+    }
     paused = sorted(set(range(72)) - {OWNER, issuer, *first_dealers})[-6:]
     for member in paused:
         network.simulation.pause(member)

@@ -86,7 +86,7 @@ def test_lane_masks_yield_to_a_backlog_until_it_ends_or_their_session_needs_them
     entries = [network.get_component(member) for member in range(MEMBER_COUNT)]
     for entry in entries:
         entry.context.has_backlog = True
-        entry.submitter.load.open_session(compute_digest("test session", 1), math.inf)
+        entry.submitter.load.open_session(compute_digest("test session", 1), 0.0, math.inf)
     session_id = network.open_session()
     network.simulation.run_for(MAX_PACING_SECONDS / 2)
     assert network.sum_counter("entry_dealt_lane_masks") == 0

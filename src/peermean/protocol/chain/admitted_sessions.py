@@ -231,12 +231,8 @@ class AdmittedSessions:
         }
         return len(slot_numbers) >= MAX_SUMMING_SLOT_COUNT
 
-    def throttle_announcement(self) -> None:
-        """Raise UnavailableError if this member's next announcement is to wait."""
-        self._throttle.admit_announcement(self._host.get_monotonic_seconds(), self.is_overloaded())
-
-    def is_overloaded(self) -> bool:
-        """Return whether further sessions would make entries miss their closes, or results wait longer.
+    def throttle_announcement(self, has_entry_overload: bool) -> None:
+        """Raise UnavailableError if this member's next announcement is to wait.
 
         A closed session counts only for `MAX_OVERDUE_SECONDS`, so that stalled ones block no announcement.
         """
@@ -246,7 +242,9 @@ class AdmittedSessions:
             for session_id, state in self.states.items()
             if session_id in self._registry.unfinished
         )
-        return overdue_count > MAX_OVERDUE_COUNT or self._pipeline.entry.submitter.is_overloaded
+        self._throttle.admit_announcement(
+            now_seconds, has_entry_overload or overdue_count > MAX_OVERDUE_COUNT
+        )
 
     def mark_summed(self, session_id: bytes) -> None:
         self._apply_event(session_id, SessionEvent.TOTALS_COMPLETED)
@@ -304,8 +302,10 @@ class AdmittedSessions:
             record.early_submitter = self._services.roster.all_members[admission.requester].name
             self._registry.save_record(record)
         self._pipeline.open_session(session)
-        open_seconds = (spec.closes_at or math.inf) - self._host.get_unix_seconds()
-        self._pipeline.entry.submitter.load.open_session(session_id, open_seconds)
+        announced_at = self._registry.unfinished[session_id].announced_at
+        age_seconds = max(self._host.get_unix_seconds() - announced_at, 0.0)
+        load = self._pipeline.entry.submitter.load
+        load.open_session(session_id, age_seconds, (spec.closes_at or math.inf) - announced_at)
         state.session, state.terms = session, terms
         self._apply_event(session_id, SessionEvent.SOURCES_FETCHED)
 

@@ -12,9 +12,8 @@ from peermean.errors import UnavailableError
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
 
 HISTORY_SECONDS = 1.5 * INPUT_CALL_SECONDS
-INTERVAL_SECONDS = INPUT_CALL_SECONDS / 10
-GROWTH_FACTOR = 1.2
-MIN_COUNT_PER_INTERVAL = 2
+MAX_INTERVAL_SECONDS = INPUT_CALL_SECONDS / 5
+GROWTH_FACTOR = 1.4
 
 
 class AnnouncementThrottle:
@@ -28,12 +27,10 @@ class AnnouncementThrottle:
         times = self._accepted_times
         while times and times[0] < now_seconds - HISTORY_SECONDS:
             times.popleft()
-        recent_count = sum(seconds > now_seconds - INTERVAL_SECONDS for seconds in times)
-        max_count = max(
-            GROWTH_FACTOR * len(times) * INTERVAL_SECONDS / HISTORY_SECONDS, MIN_COUNT_PER_INTERVAL
-        )
+        interval_seconds = min(HISTORY_SECONDS / GROWTH_FACTOR / max(len(times), 1), MAX_INTERVAL_SECONDS)
+        is_early = bool(times) and now_seconds < times[-1] + interval_seconds
         is_throttled = now_seconds < self._refused_at_seconds + HISTORY_SECONDS
-        if is_overloaded or (is_throttled and recent_count >= max_count):
+        if is_overloaded or (is_throttled and is_early):
             self._refused_at_seconds = now_seconds
             raise UnavailableError("the members are overloaded with earlier sessions; retry")
         times.append(now_seconds)

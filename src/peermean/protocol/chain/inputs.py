@@ -50,6 +50,8 @@ AUTOMATIC_RETRY_SECONDS = 3 * INPUT_CALL_SECONDS
 """After an automatic call has failed, further ones get its error for this long."""
 BACKLOG_SECONDS = 3 * IDLE_ROUND_SECONDS
 """A request that waits longer shows an overload. Entries then precede closes and lane masks."""
+MAX_WAITING_SESSION_COUNT = 12
+"""Those that lack their admission, own entry or lane masks. An entry's duration shows only a part of that."""
 _REQUEST_PREFIX = "input-request/"
 _Result = TypeVar("_Result")
 ConfirmationCallback = Callable[[PeermeanError | None], None]
@@ -127,6 +129,14 @@ class InputRequests(Component):
         """
         is_recent = self._host.get_monotonic_seconds() < self._backlog_at_seconds + MAX_LAG_SECONDS
         return is_recent or self._has_late_request() or self._entry.submitter.load.is_pausing
+
+    @property
+    def is_overloaded(self) -> bool:
+        """Whether further sessions would make entries miss their closes."""
+        if self._entry.submitter.is_overloaded:
+            return True
+        waiting_ids = self._entry.lane_masks.find_incomplete_sessions().union(self._calls)
+        return self.has_backlog and len(waiting_ids) > MAX_WAITING_SESSION_COUNT
 
     def start(self) -> None:
         """A manual call ends with its process. Nobody repeats an automatic one, so that starts again.

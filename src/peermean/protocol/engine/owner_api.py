@@ -109,4 +109,4 @@ class OwnerApi(OwnerInputs):
                 f"the session has {sum_count} separately opened sums, and this organizer's unfinished "
                 f"sessions leave {free_count} of {MAX_UNFINISHED_SUMS}; close or cancel some first"
             )
-        self._chain.sessions.throttle_announcement()
+        self._chain.sessions.throttle_announcement(self._chain.inputs.is_overloaded)

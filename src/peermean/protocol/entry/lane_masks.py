@@ -1,13 +1,13 @@
 """The lane masks of each held shard: who deals them and when, and the certified ones.
 
-A shard needs three from one group, of which one is then honest. The first three holders deal at once. A
+A shard needs three from one group, of which one is then honest. The first three dealers begin at once. A
 holder that lacks three asks other holders for theirs, and deals itself after a time that grows with its
-first share index, and with the time that the first lane mask took. Lane masks have no register, so a freeze
+position in that order, and with the time that the first lane mask took. Lane masks have no register, so a freeze
 does not affect them.
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
@@ -15,6 +15,7 @@ from functools import partial
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.parameters import ROW_COUNT
 from peermean.decoding import ProtocolViolationError
+from peermean.membership.shards import Shard
 from peermean.protocol.core.timeouts import (
     DOWN_ROUND_TRIPS,
     IDLE_ROUND_SECONDS,
@@ -60,6 +61,16 @@ class _ShardState:
     """Whether the next dealing waits for the holders' answers to its probes."""
 
 
+def list_dealer_orders(shards: Iterable[Shard]) -> list[list[int]]:
+    """Return each shard's holders, beginning with its first group. Shards that overlap share the dealings."""
+    dealing_counts, orders = Counter[int](), []
+    for shard in shards:
+        group = sorted(shard.groups[0], key=dealing_counts.__getitem__)
+        dealing_counts.update(group[:LANE_MASK_COUNT])
+        orders.append(list(dict.fromkeys((*group, *shard.share_indexes))))
+    return orders
+
+
 class LaneMasks:
     dealing_class = LaneDealing
 
@@ -81,8 +92,9 @@ class LaneMasks:
         self._store = SharingStore(services.host, "lane-masks", LaneMask, bool)
         self._masks: defaultdict[tuple[bytes, int], dict[int, LaneMask]] = defaultdict(dict)
         """By session and shard, and then by dealer."""
+        dealer_orders = list_dealer_orders(assignment.shards)
         self._shards = {
-            index: _ShardState(list(assignment.shards[index].share_indexes), self._create_backoff(), {})
+            index: _ShardState(dealer_orders[index], self._create_backoff(), {})
             for index in assignment.list_held_shard_indexes(services.own_index)
         }
         self._debouncer = Debouncer(services.clock, DOWN_ROUND_TRIPS)
@@ -105,6 +117,9 @@ class LaneMasks:
         """Return the lane masks of three members of one group, if this holder knows as many."""
         groups = self._context.roster.shard_assignment.shards[shard_index].groups
         return select_lane_masks(groups, self._masks.get((session_id, shard_index), {}))
+
+    def find_incomplete_sessions(self) -> set[bytes]:
+        return {key for state in self._shards.values() for key in state.incomplete_sessions}
 
     def open_session(self, session_id: bytes) -> None:
         clock = self._services.clock
@@ -283,7 +298,7 @@ class LaneMasks:
         They would make its calls time out, and then each retry. Only the close needs them. Any session's
         close ends the wait, because in a series the entries never end, and the other closes follow.
         """
-        session_ids = {key for state in self._shards.values() for key in state.incomplete_sessions}
+        session_ids = self.find_incomplete_sessions()
         if (self._context.has_backlog or self._load.is_pausing) and self._load.may_wait(session_ids):
             return True
         idle_seconds = self._services.clock.get_seconds() - self._context.long_entry_at_seconds

@@ -5,7 +5,7 @@ as soon as they can use all processor time, and every close waits in the same qu
 
 | While entries are slow                                       | At most until                            |
 |--------------------------------------------------------------|------------------------------------------|
-| Entries and lane masks of new sessions wait for further ones | `MAX_PACING_SECONDS` after the admission |
+| Entries and lane masks of new sessions wait for further ones | The session is `MAX_PACING_SECONDS` old  |
 | A closed session waits for its entries                       | `INPUT_CALL_SECONDS` after the close     |
 | An organizer's node refuses announcements                    | Its own calls fit `MAX_DRAIN_SECONDS`    |
 
@@ -18,16 +18,17 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, INPUT_CALL_SECONDS, MIN_ROUND_TRIP_SECONDS
+from peermean.protocol.entry.calls import CallQueue
 from peermean.protocol.services import Services
 
 PAUSE_FACTOR = 8
 """The pause after an entry, as a multiple of the time that it spent in queues."""
-MAX_PACING_SECONDS = INPUT_CALL_SECONDS / 2
+MAX_PACING_SECONDS = 11 * IDLE_ROUND_SECONDS
 PACING_SPREAD = 0.4
 """Members end their pacing up to this share earlier. Otherwise they would fill the queues at once."""
 MIN_BATCH_SIZE = 4
-EFFICIENT_BATCH_SIZE = 16
-"""With this many sessions, the fixed cost is about a third of an entry's."""
+EFFICIENT_BATCH_SIZE = 8
+"""With this many sessions, the fixed cost is about half of an entry's."""
 MAX_DRAIN_SECONDS = INPUT_CALL_SECONDS / 2
 MIN_OVERLOAD_CALL_COUNT = 7
 ENTRY_ROUND_TRIPS = 5
@@ -44,7 +45,8 @@ class _SessionTimes:
 
 
 class EntryLoad:
-    def __init__(self, services: Services) -> None:
+    def __init__(self, services: Services, calls: CallQueue) -> None:
+        self._calls = calls
         self._services = services
         self._get_seconds = services.host.get_monotonic_seconds
         self._sessions: dict[bytes, _SessionTimes] = {}
@@ -52,6 +54,8 @@ class EntryLoad:
         self._started_at_seconds = self._ended_at_seconds = -math.inf
         """Of this member's latest entry, up to its certificate."""
         self._session_count = 0
+        self._has_overlap = self._had_overlap = False
+        """Whether a session was admitted while a call was live: since that entry, and before its end."""
 
     @property
     def queue_seconds(self) -> float:
@@ -64,18 +68,23 @@ class EntryLoad:
 
     @property
     def is_pausing(self) -> bool:
-        """Whether the latest entry was slow, and a later admission suggests that more requests follow."""
-        if self._admitted_at_seconds <= self._started_at_seconds:
+        """Whether the latest entry was slow, and further requests are likely.
+
+        An organizer that awaits the acknowledgements before its next session gives nothing to wait for.
+        """
+        is_series = self._has_overlap or self._had_overlap
+        if not is_series or self._admitted_at_seconds <= self._started_at_seconds:
             return False
         pause_seconds = min(PAUSE_FACTOR * self.queue_seconds, MAX_PACING_SECONDS)
         return self._get_seconds() < self._ended_at_seconds + pause_seconds
 
-    def open_session(self, session_id: bytes, open_seconds: float) -> None:
-        """`open_seconds` is the time until `closes_at`, or infinite."""
+    def open_session(self, session_id: bytes, age_seconds: float, open_seconds: float) -> None:
+        """Both count from the announcement: until now, and until `closes_at`, which may be infinite."""
         now_seconds = self._admitted_at_seconds = self._get_seconds()
+        self._has_overlap |= self._calls.has_calls
         phase = (session_id[0] / 256 + self._services.own_index * _GOLDEN_RATIO) % 1
         pacing_seconds = min(MAX_PACING_SECONDS, open_seconds / 2) * (1 - PACING_SPREAD * phase)
-        self._sessions[session_id] = _SessionTimes(now_seconds + pacing_seconds)
+        self._sessions[session_id] = _SessionTimes(now_seconds - age_seconds + pacing_seconds)
 
     def end_pacing(self, session_id: bytes) -> None:
         if times := self._sessions.get(session_id):
@@ -87,6 +96,7 @@ class EntryLoad:
     def record_entry(self, started_at_seconds: float, session_count: int) -> None:
         self._started_at_seconds, self._ended_at_seconds = started_at_seconds, self._get_seconds()
         self._session_count = session_count
+        self._has_overlap, self._had_overlap = False, self._has_overlap
 
     def record_share(self, session_ids: Iterable[bytes]) -> None:
         now_seconds = self._get_seconds()

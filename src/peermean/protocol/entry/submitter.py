@@ -105,10 +105,10 @@ class Submitter:
         self.writer = Writer(shard, services.own_index, identity.sign, services.host, key_generation)
         self.reader = RegisterReader(context, self.writer)
         self.floor_rounds = self.floor_rounds_class(context, self.writer, self._schedule_attempts)
-        self.load = EntryLoad(services)
         self._context = context
         self._distributions = distributions
         self._calls = CallQueue()
+        self.load = EntryLoad(services, self._calls)
         self._debouncer = Debouncer(services.clock, gap_round_trips=1)
         self._partition_numbers = itertools.count(1)
         self._issuers = IssuerOrder(context)

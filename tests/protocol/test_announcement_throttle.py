@@ -1,0 +1,39 @@
+"""An organizer is slowed only from an overload on, and then recovers its rate."""
+
+from contextlib import suppress
+
+import pytest
+
+from peermean.errors import UnavailableError
+from peermean.protocol.chain.announcement_throttle import HISTORY_SECONDS, AnnouncementThrottle
+
+
+def count_accepted(throttle, start_seconds, duration_seconds):
+    """Offer 10 announcements a second without an overload."""
+    accepted_count = 0
+    for step in range(10 * duration_seconds):
+        with suppress(UnavailableError):
+            throttle.admit_announcement(start_seconds + step / 10, is_overloaded=False)
+            accepted_count += 1
+    return accepted_count
+
+
+def create_throttle_after_overload():
+    throttle = AnnouncementThrottle()
+    with pytest.raises(UnavailableError, match="overloaded"):
+        throttle.admit_announcement(0, is_overloaded=True)
+    return throttle
+
+
+def test_burst_without_an_overload_is_not_slowed():
+    assert count_accepted(AnnouncementThrottle(), 0, 30) == 300
+
+
+def test_refused_announcements_follow_at_a_growing_rate():
+    throttle = create_throttle_after_overload()
+    counts = [count_accepted(throttle, 1 + 60 * minute, 60) for minute in range(4)]
+    assert 15 <= counts[0] < counts[1] < counts[2] < counts[3] < 600
+
+
+def test_throttle_ends_without_further_refusals():
+    assert count_accepted(create_throttle_after_overload(), HISTORY_SECONDS, 30) == 300
