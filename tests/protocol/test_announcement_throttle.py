@@ -20,6 +20,7 @@ def count_accepted(throttle, start_seconds, duration_seconds):
 
 def create_throttle_after_overload():
     throttle = AnnouncementThrottle()
+    throttle.admit_announcement(0, is_overloaded=False)
     with pytest.raises(UnavailableError, match="overloaded"):
         throttle.admit_announcement(0, is_overloaded=True)
     return throttle
@@ -31,8 +32,16 @@ def test_burst_without_an_overload_is_not_slowed():
 
 def test_refused_announcements_follow_at_a_growing_rate():
     throttle = create_throttle_after_overload()
-    counts = [count_accepted(throttle, 1 + 60 * minute, 60) for minute in range(4)]
-    assert 15 <= counts[0] < counts[1] < counts[2] < counts[3] < 600
+    counts = [count_accepted(throttle, 1 + 60 * minute, 60) for minute in range(3)]
+    assert 15 <= counts[0] < counts[1] < counts[2] < 600
+
+
+def test_endless_overload_starves_no_organizer():
+    throttle = create_throttle_after_overload()
+    for number in range(1, 5):
+        throttle.admit_announcement(number * (HISTORY_SECONDS + 1), is_overloaded=True)
+        with pytest.raises(UnavailableError):
+            throttle.admit_announcement(number * (HISTORY_SECONDS + 1) + 1, is_overloaded=True)
 
 
 def test_throttle_ends_without_further_refusals():

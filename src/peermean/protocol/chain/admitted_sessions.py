@@ -234,13 +234,14 @@ class AdmittedSessions:
     def throttle_announcement(self, has_entry_overload: bool) -> None:
         """Raise UnavailableError if this member's next announcement is to wait.
 
-        A closed session counts only for `MAX_OVERDUE_SECONDS`, so that stalled ones block no announcement.
+        Only its own closed sessions count, for `MAX_OVERDUE_SECONDS`, so stalled ones block nothing for long.
         """
         now_seconds = self._host.get_monotonic_seconds()
         overdue_count = sum(
             OVERDUE_SECONDS < now_seconds - state.closed_at_seconds < MAX_OVERDUE_SECONDS
             for session_id, state in self.states.items()
-            if session_id in self._registry.unfinished
+            if (record := self._registry.unfinished.get(session_id))
+            and record.organizer == self._services.own_index
         )
         self._throttle.admit_announcement(
             now_seconds, has_entry_overload or overdue_count > MAX_OVERDUE_COUNT

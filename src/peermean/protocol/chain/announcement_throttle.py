@@ -3,6 +3,8 @@
 Its node refuses announcements while it sees an overload. The refused ones would then all come at once, and
 their load shows only seconds later. So until the refusals end, it accepts them at little more than their
 recent rate. That rate falls with each refusal for an overload, and grows otherwise.
+
+Another organizer can cause an overload on purpose. So one announcement per `HISTORY_SECONDS` always passes.
 """
 
 import math
@@ -30,7 +32,7 @@ class AnnouncementThrottle:
         interval_seconds = min(HISTORY_SECONDS / GROWTH_FACTOR / max(len(times), 1), MAX_INTERVAL_SECONDS)
         is_early = bool(times) and now_seconds < times[-1] + interval_seconds
         is_throttled = now_seconds < self._refused_at_seconds + HISTORY_SECONDS
-        if is_overloaded or (is_throttled and is_early):
+        if times and (is_overloaded or (is_throttled and is_early)):
             self._refused_at_seconds = now_seconds
             raise UnavailableError("the members are overloaded with earlier sessions; retry")
         times.append(now_seconds)

@@ -2,8 +2,8 @@
 
 A shard needs three from one group, of which one is then honest. The first three dealers begin at once. A
 holder that lacks three asks other holders for theirs, and deals itself after a time that grows with its
-position in that order, and with the time that the first lane mask took. Lane masks have no register, so a freeze
-does not affect them.
+position in that order, and with the time that the first lane mask took. Lane masks have no register, so a
+freeze does not affect them.
 """
 
 import math
