@@ -49,3 +49,8 @@ The run found three regressions since 0.5.0, none of which had shown on 64 nodes
 - Comparing a file with the approved terms of all earlier topics took 1.2 of a node's 4.7 s.
 - A session took 1.06 MB per node instead of 0.68.
 - New topics withheld 12 to 19% of their common lanes, which fails the benchmark's check.
+
+## Question 2: what remains after the first changes, and does a series still collapse?
+
+The changes to the vote collection, the summation and the pacing of entries were tuned in the simulator, and on at most 40 node processes. Relays add votes only in a large alliance, and the series collapsed only on 1,000 nodes.
+The same machines' sizes, runs and seed are used again, with `60:rate=0.33` added.
