@@ -27,14 +27,13 @@ Five further models each read a group of fixes for about 30 minutes, and tried t
 |---|---|---|
 | Share recovery, store, snapshots, price check | VA1: a node that is down with a full volume can stay full (open). [VA2](bugs/early-blinding-requests.md), a lead | No leak in the blindings, by reading. Moves of 9 to 25 nodes. 1,370 random price problems |
 | Floors, order of requests, roster | [VB1 to VB5](bugs/request-order-gaps.md), [VB6](bugs/summary-hides-refused-session.md) | About 1,900 requests under faults, and 290 corrections per member |
-| Joint restores | [VC5](bugs/late-announcement-refused.md): two answers for one session ID. [VC1, VC2, VC4](bugs/gaps-after-joint-restores.md), in part open. VC3: restores just after a close (open) | Four random runs of repeated restores, two from stores of 0.5.0 |
+| Joint restores | [VC5](bugs/late-announcement-refused.md): two answers for one session ID. [VC1, VC2, VC4](bugs/gaps-after-joint-restores.md), in part open. [VC3](bugs/shares-lost-after-manifest.md): restores just after a close (open) | Four random runs of repeated restores, two from stores of 0.5.0 |
 | Approved terms, standing rules, files | VD1: [lane names](approved-terms.md) as queries. [VD2](bugs/standing-expired-rates.md), [VD3](bugs/standing-after-equal-manual-input.md), [VD4](bugs/standing-first-window.md). VD5: 5 of 24 new trap files were misread, of which [3 are fixed](bugs/cited-loads.md). VD6: 6 of 23 ordinary files are newly refused (open) | An upgrade from 0.5.0, and 95 standing versions |
 | Outcome format 6 | VE1: one member dropped a budget ([fixed](steering.md)). VE2 to VE5: lost accuracy, coverage and the remaining steering (open) | Two upgrades kept every figure. `liar_bound` and the honest bounds never missed |
 
-A sixth model retested those repairs. It found [two answers again](bugs/reused-sequence-refused.md) (VF2), a [small slow upload](bugs/request-order-gaps.md) that undid a withdrawal (VF3), and another way to drop a budget (VF1, open).
-For VF1, one member gets a linked lane withheld as `conflicting_curves`. Its published mean could be its substitute price; that was not tried.
+A sixth model retested those repairs. It found [two answers again](bugs/reused-sequence-refused.md) (VF2), a [small slow upload](bugs/request-order-gaps.md) that undid a withdrawal (VF3), and another way to drop a budget (VF1, [fixed](bugs/withheld-lane-drops-budget.md)).
 
-A seventh model retested VF2 and VF3. Both repairs hold for the reported cases. It found two open faults: a body of at most 1 KiB that stalls after its headers still undoes a withdrawal (VG1), and a member restored from a file copy is not told of its void input (VG2).
+A seventh model retested VF2 and VF3. Both repairs hold for the reported cases. It found two faults, which are fixed: a body of at most 1 KiB that stalls after its headers still undoes a withdrawal (VG1), and a member restored from a file copy is not told of its void input (VG2).
 
 ## What the fixes cost
 

@@ -19,3 +19,7 @@ The machine lost power six times: four times between a wave's announcements and 
 
 The `schedule` violation is a session whose `closes_at` fell into a power loss. It closed 1 s after the nodes were back, and the check does not allow for an outage of every node.
 Sessions that a power loss interrupted finished 3 to 7 s after the restart. This is one run of a small alliance; [the run with 1,000 nodes](promise-check.md#release-050) followed.
+
+## Store format 5
+
+The store now has parity blocks, compacts while it runs, and lets a busy holder's writes wait for a shared commit. Does every acknowledgement still follow its `fsync`? The same load runs again, on one machine with 8 cores.
