@@ -33,11 +33,7 @@ Of a stored hop of 400 KB, the kernel has 30%, the ciphers 20% and `libc`, mostl
 | | Their CPU time, ms | 649, 697, 672 | 316, 332, 336 |
 | | Median wait, ms | 2.4, 2.3, 2.5 | 16.5, 17.4, 17.1 |
 | A change of a session is logged after the job's frames have left | ms before a node forwards 40 closes, from the profile | 5.4 | Not measured |
-| The heap is not trimmed while the node uses over 5% of a core | `benchmarks.burst --nodes 16 --runs 40`, ms per node and session | 128, 121, 115 | 109, 111, 122 |
-| | Its peak memory, MB | 166, 187, 201 | 205, 191, 176 |
 | [A parity instead of a second copy](store-parity.md) | Bytes written per byte of a share | 2 | 1.13 |
-
-The figures for the heap are within the noise. That change rests on the profile, where trimming alone took 18 ms per node during the submissions.
 
 Only a wait that directly follows the write of a share or a register is deferred, and any other wait commits it too. So no vote waits, and callbacks keep their order.
 A limit on all commits was rejected: a client that closes 40 sessions one by one would have waited for most of a second.
@@ -56,6 +52,10 @@ Jobs also get as much time as they have waited, up to 0.25 s. A saturated holder
 | It is exempt from a local cluster's `SCHED_BATCH` | 8.1, 6.9, 8.0, 8.1 | Built and reverted: a stored hop then took about an eighth more CPU time, and a node with its own cores gains nothing |
 
 The time is in the waits for a core after each wait for the disk.
+
+*Built and reverted:* no trimming of the heap while a node uses over 5% of a core, since trimming took 18 ms per node during the submissions.
+A burst on 16 nodes could not resolve it: 109, 111 and 122 ms per node and session against 128, 121 and 115, and 205, 191 and 176 MB against 166, 187 and 201.
+On 1,000 nodes, with other changes, the first burst's peak rose from 133 to 143 MB, for about 1% of the CPU time.
 
 *Not built:* one synchronization for a large value and its record, which would save the difference between the second and third row of the first table.
 After a power loss, a value without an intact copy in the last commit could then be torn or damaged, and [the store must tell those apart](store-damage.md).

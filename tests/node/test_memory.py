@@ -81,18 +81,6 @@ def test_heap_is_trimmed_again_only_after_the_resident_set_has_grown(monkeypatch
     assert trim_counts == [1, 1, 2, 2]
 
 
-def test_heap_is_not_trimmed_while_the_node_receives_inputs(monkeypatch):
-    glibc, clock = Mock(), Mock(**{"process_time.return_value": 0})
-    monkeypatch.setattr(memory, "_glibc", glibc)
-    monkeypatch.setattr(memory, "time", clock)
-    reclaimer, trim_counts = InstanceReclaimer(), []
-    for step, cpu_seconds in enumerate((1, 1, 0.1), start=1):
-        clock.process_time.return_value += cpu_seconds
-        reclaimer.reclaim_instances(0, 0, now_seconds=step * memory.TRIM_AFTER_IDLE_SECONDS)
-        trim_counts.append(glibc.malloc_trim.call_count)
-    assert trim_counts == [0, 0, 1]
-
-
 def test_finished_session_is_garbage():
     simulation = Simulation(9, seed=1)
     session, chain = FreightSession(simulation), simulation.nodes[0].engine.chain

@@ -11,7 +11,6 @@ It keeps the few megabytes of a single session permanently (journal/speed-lone-s
 import ctypes
 import gc
 import platform
-import time
 
 import psutil
 
@@ -19,8 +18,6 @@ YOUNG_GENERATION_THRESHOLD = 200_000
 BUSY_COLLECTION_INTERVAL_SECONDS = 8.0
 """A collection takes 25 to 150 ms, so it waits up to this long for the closed sessions to finish."""
 TRIM_AFTER_IDLE_SECONDS = 5.0
-MAX_IDLE_CPU_SECONDS = 0.05 * TRIM_AFTER_IDLE_SECONDS
-"""A node that has used more since the last check is receiving inputs, and would fault the pages in again."""
 MIN_TRIMMED_GROWTH_BYTES = 8 << 20
 """The heap is trimmed only if the resident set has grown by this much since the previous trim."""
 
@@ -52,7 +49,6 @@ class InstanceReclaimer:
         """When an instance last ran, or the resident set was last checked."""
         self._process = psutil.Process()
         self._trimmed_resident_bytes = 0
-        self._checked_cpu_seconds = time.process_time()
 
     def reclaim_instances(self, ended_count: int, running_count: int, now_seconds: float) -> None:
         """Run a full collection if one is due. `running_count` counts the closed, undeleted sessions."""
@@ -64,11 +60,10 @@ class InstanceReclaimer:
             self._next_collection_seconds = now_seconds + BUSY_COLLECTION_INTERVAL_SECONDS
             gc.collect()
         if has_ended or running_count:
-            self._used_at_seconds, self._checked_cpu_seconds = now_seconds, time.process_time()
+            self._used_at_seconds = now_seconds
         elif now_seconds - self._used_at_seconds >= TRIM_AFTER_IDLE_SECONDS:
-            if time.process_time() - self._checked_cpu_seconds <= MAX_IDLE_CPU_SECONDS:
-                self._trim_heap()
-            self._used_at_seconds, self._checked_cpu_seconds = now_seconds, time.process_time()
+            self._used_at_seconds = now_seconds
+            self._trim_heap()
 
     def _trim_heap(self) -> None:
         growth_bytes = self._process.memory_info().rss - self._trimmed_resident_bytes
