@@ -32,11 +32,14 @@ Of a stored hop of 400 KB, the kernel has 30%, the ciphers 20% and `libc`, mostl
 | Shares and registers start 8 commits at once, and then one per 25 ms | Commits for 666 writes at 220 a second, as on a holder in a lone session | 604, 603, 588 | 146, 148, 149 |
 | | Their CPU time, ms | 649, 697, 672 | 316, 332, 336 |
 | | Median wait, ms | 2.4, 2.3, 2.5 | 16.5, 17.4, 17.1 |
+| Session records of up to 2 KiB stay in the log. They have 650 bytes, or more with a joint close | Synchronizations for the 40 records of a close, and system calls per read | 2 and 2 | 1 and 0 |
 | A change of a session is logged after the job's frames have left | ms before a node forwards 40 closes, from the profile | 5.4 | Not measured |
 | [A parity instead of a second copy](store-parity.md) | Bytes written per byte of a share | 2 | 1.13 |
 
 Only a wait that directly follows the write of a share or a register is deferred, and any other wait commits it too. So no vote waits, and callbacks keep their order.
 A limit on all commits was rejected: a client that closes 40 sessions one by one would have waited for most of a second.
+
+Reading session records had taken 11 ms per node between the manifest and the results. Registers are only a little too large for the log as well, but a holder can have tens of thousands.
 
 Jobs also get as much time as they have waited, up to 0.25 s. A saturated holder used to read frames for seconds, and then open and sum sessions for 4 ms.
 

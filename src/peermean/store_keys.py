@@ -4,6 +4,7 @@ import re
 from enum import Enum, auto
 from typing import NamedTuple
 
+MAX_INLINE_SIZE = 512
 EPHEMERAL_SEGMENT = "/ephemeral/"
 OWN_KEY = "witness/own"
 """The member's progress record. Each roster version that has run on the disk has one."""
@@ -37,6 +38,8 @@ class RecordKind(NamedTuple):
     """Whether a value that stays unreadable counts as lost. The archive's mirror has only its key."""
     redundancy: Redundancy = Redundancy.COPY
     is_backed_up: bool = True
+    max_inline_size: int = MAX_INLINE_SIZE
+    """Up to this size a value is in the log and in memory, and needs no synchronization of its own."""
     is_commit_deferrable: bool = False
     """Whether hundreds of members cause such a write at the same time, and no closed session awaits one."""
 
@@ -58,6 +61,8 @@ RECORD_KINDS = {
     "entry/(?:shares|offsets|lane-masks|floor)/": _SHARING_KIND,
     "snapshot/list/|repair/": RecordKind(LossAction.DELETE, is_replaceable=True),
     "submission/|lock/|counted-versions/|liars$": RecordKind(LossAction.DELEGATE),
+    # A burst writes and reads these between its close and its results.
+    "(?:un)?finished/": RecordKind(max_inline_size=4 * MAX_INLINE_SIZE),
     # No copy of a prekey may outlive its deletion.
     f"prekeys{EPHEMERAL_SEGMENT}": RecordKind(LossAction.DELEGATE, is_backed_up=False),
 }

@@ -214,3 +214,16 @@ def test_backup_of_a_damaged_store_fails_without_output(tmp_path):
     with pytest.raises(CorruptionError):
         back_up_database(write_image(tmp_path / "state", b"\xff" * 20_000), tmp_path / "backup.db")
     assert [path.name for path in tmp_path.iterdir()] == ["state"]
+
+
+def test_session_records_need_one_synchronization_and_no_read(tmp_path, monkeypatch):
+    values = {
+        f"k/{state}/{index}": bytes(1800) for state in ("finished", "unfinished") for index in range(20)
+    }
+    with closing(Database(tmp_path)) as database, monkeypatch.context() as patch:
+        commit_values(database, {})
+        images = record_synchronized_images(patch, database.path)
+        commit_values(database, values)
+        patch.delattr(os, "pread")
+        assert {key: database.read(key) for key in values} == values
+    assert len(images) == 2

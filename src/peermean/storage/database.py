@@ -30,7 +30,6 @@ from peermean.storage.store_format import (
     COPY_COUNT,
     HEADER_EXTENT,
     MARKER_SIZE,
-    MAX_INLINE_SIZE,
     TAG_SIZE,
     Changes,
     CorruptionError,
@@ -45,6 +44,7 @@ from peermean.storage.store_format import (
     encode_record,
     encode_value,
     is_dispensable,
+    is_inline,
     is_replaceable,
     plan_redundancy,
     read_headers,
@@ -222,7 +222,7 @@ class Database:
         required_size = sum(
             _plan_location(key, len(value)).extent.size
             for key, value in values.items()
-            if value and len(value) > MAX_INLINE_SIZE
+            if value and not is_inline(key, len(value))
         )
         if sum(extent.size for extent in extents.values()) >= required_size:
             for key, extent in extents.items():
@@ -313,7 +313,7 @@ class Database:
         run: list[_LargeValue] = []
         run_offset = run_end = 0
         for key, value in values.items():
-            if not isinstance(value, bytes) or len(value) <= MAX_INLINE_SIZE:
+            if not isinstance(value, bytes) or is_inline(key, len(value)):
                 continue
             location = changes[key] = self._allocate_value(key, len(value))
             end = sum(location.extent)

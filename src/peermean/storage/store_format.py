@@ -26,7 +26,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from peermean.errors import ConflictError
 from peermean.storage.parity import compute_parity, iterate_candidates
-from peermean.store_keys import LossAction, Redundancy, get_record_kind
+from peermean.store_keys import MAX_INLINE_SIZE, LossAction, Redundancy, get_record_kind
 
 FORMAT_VERSION = 5
 ARCHIVE_FILE_NAMES = ("archive.db", "archive-mirror.db")
@@ -36,7 +36,6 @@ LAST_CHARACTER = "\U0010ffff"
 COPY_COUNT = 2
 MAX_STRIPE_COUNT = 8
 PAGE_SIZE = 4096
-MAX_INLINE_SIZE = 512
 CIPHER_KEY_SIZE = 16
 MARKER_SIZE = 16
 TAG_SIZE = 16
@@ -139,6 +138,10 @@ def is_replaceable(key: str) -> bool:
 
 def is_dispensable(key: str) -> bool:
     return get_record_kind(key).loss_action is LossAction.DELETE
+
+
+def is_inline(key: str, size: int) -> bool:
+    return size <= MAX_INLINE_SIZE or size <= get_record_kind(key).max_inline_size
 
 
 def plan_redundancy(key: str, copy_size: int) -> tuple[int, int]:
