@@ -11,7 +11,8 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from peermean.documents import sync_directory
-from peermean.storage.store_format import CIPHER_KEY_SIZE, MAX_INLINE_SIZE
+from peermean.storage.store_format import CIPHER_KEY_SIZE
+from peermean.store_keys import MAX_INLINE_SIZE
 
 Values = Mapping[str, bytes | None]
 NONCE = bytes(12)

@@ -83,7 +83,7 @@ def test_store_keeps_the_figures_of_the_latest_periods_and_software_version(tmp_
 
 def test_damaged_figures_are_derived_again(tmp_path):
     count_derivations(tmp_path, 13)
-    with mock.patch("peermean.storage.database.MAX_INLINE_SIZE", 0):
+    with mock.patch("peermean.storage.database.is_inline", lambda _, size: size == 0):
         count_derivations(tmp_path, 14)
     flip_bit(tmp_path / DATABASE_FILE_NAME, read_index(tmp_path)[max(list_figure_keys(tmp_path))].offset)
     assert [count_derivations(tmp_path, 14) for _ in range(2)] == [1, 0]
