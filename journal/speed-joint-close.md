@@ -32,3 +32,9 @@ The organizer stores a single close at each request, as before. It holds the flo
 | KB per member | 74, 75, 72 | 55, 55, 52 |
 
 `tests/protocol/engine/test_close_costs.py` counts the floods.
+
+## What the model missed
+
+On 1,000 nodes the three organizers answered their close requests after 0.08, 0.25 and 0.33 s, and one burst of three took two slots: its last manifest came at 1.5 s.
+A holder reported 0.75 round trips after its latest freeze. The stream of single closes had bridged such gaps, and three joint closes did not.
+Each further session of a freeze now adds a sixth of a round trip to that wait, up to 3. It still ends at once when no session is open, so only a burst that leaves others open pays for it. This has not run on 1,000 nodes.

@@ -55,6 +55,9 @@ With the [joint close](speed-joint-close.md), and without the summation's polls,
 | Socket writes per member | 144, 150, 149 | 52, 54, 53 |
 | KB per member | 75, 78, 75 | 55, 55, 52 |
 
+**Real machines have not confirmed this.** One run of 1,000 nodes, on other machines than the first, had its manifest at 0.37 s for one session and 0.77 s for 40 new topics, against 0.38 and 0.75 s.
+Those machines lost twice as much time to their hosts, and unchanged steps took 1.3 to 1.5 times as long there. No control ran on them. The relays' sums cost a node 2.8 ms there on average, and no collector polled.
+
 ## What stands in the way
 
 Every member still takes part in two rounds of votes. For one session that costs it 39 ms, which is 0.16 s at 4 members per core. Its two witness rounds are 27 of its 53 writes, and nearly all of its 10 commits.

@@ -157,3 +157,16 @@ def test_holders_that_are_no_quorum_reserve_their_view_at_the_freeze(network):
     large_network = CheckedNetwork(420, seed=7)
     holder = list_proposers(large_network.roster, 0)[0]
     assert large_network.get_engine(holder).chain.pool.expects_proposal(bytes(32))
+
+
+def test_joint_closes_of_two_organizers_share_a_slot_although_one_is_two_round_trips_late(network):
+    early_ids, late_ids = (
+        [network.announce_session(organizer=organizer, topic=f"{organizer} {index}") for index in range(13)]
+        for organizer in (0, 1)
+    )
+    network.simulation.run_for(5)
+    for session_id in early_ids:
+        network.close_session(session_id)
+    network.simulation.run_for(0.2)
+    _, slots = close_until_decided(network, late_ids)
+    assert [len(slot.session_ids) for slot in slots] == [26]

@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 
 from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS, STALL_ROUND_TRIPS
 from peermean.protocol.entry.backoff import Backoff
@@ -10,6 +10,9 @@ from peermean.protocol.liveness.clock import Clock
 
 GAP_ROUND_TRIPS = 0.75
 """While other sessions are open, a report waits this long after the latest freeze."""
+MAX_GAP_ROUND_TRIPS = 3
+GAP_SESSIONS_PER_ROUND_TRIP = 6
+"""This many further sessions in one freeze add a round trip, for the joint closes of other organizers."""
 MAX_HOLD_ROUND_TRIPS = 5
 MIN_BURST_SESSION_COUNT = 8
 """With fewer unreported sessions, separate reports cost less time than the wait."""
@@ -46,6 +49,7 @@ class ReportBatcher:
         self._held_ids: list[bytes] = []
         self._released_at: dict[bytes, float] = {}
         """The clock's count of round trips, for each released session that lacks a certificate."""
+        self._gap_end_seconds = 0.0
         self._latest_at_seconds = 0.0
         """When the held sessions are due, however many follow."""
         self._release_times = deque([-math.inf] * 2, maxlen=2)
@@ -77,16 +81,21 @@ class ReportBatcher:
                 self._running_batches[other_ids] = min(released_at, latest)
         self.remove_session(session_id)
 
-    def add_sessions(self, session_ids: Iterable[bytes]) -> None:
+    def add_sessions(self, session_ids: Sequence[bytes]) -> None:
         now_seconds, round_trip_seconds = self._clock.get_seconds(), self._clock.round_trip_seconds
         if not self._held_ids:
+            self._gap_end_seconds = now_seconds
             self._latest_at_seconds = now_seconds + MAX_HOLD_ROUND_TRIPS * round_trip_seconds
             if not self._count_running_batches():
                 self._series_length = 0
         self._held_ids += session_ids
         self._awaited_ids.difference_update(self._held_ids)
         timer_number = self._timer_number = self._timer_number + 1
-        delay_seconds = min(GAP_ROUND_TRIPS * round_trip_seconds, self._latest_at_seconds - now_seconds)
+        gap_round_trips = min(
+            GAP_ROUND_TRIPS + (len(session_ids) - 1) / GAP_SESSIONS_PER_ROUND_TRIP, MAX_GAP_ROUND_TRIPS
+        )
+        self._gap_end_seconds = max(self._gap_end_seconds, now_seconds + gap_round_trips * round_trip_seconds)
+        delay_seconds = min(self._gap_end_seconds, self._latest_at_seconds) - now_seconds
         earlier_seconds, last_seconds = self._release_times
         if now_seconds - earlier_seconds < 3 * SERIES_INTERVAL_SECONDS:
             delay_seconds = max(delay_seconds, last_seconds + SERIES_INTERVAL_SECONDS - now_seconds)
