@@ -180,3 +180,12 @@ def test_silent_replica_is_replaced_before_any_round():
     network.start_members()
     network.check_totals(timeout_seconds=0.095)
     assert network.sum_counter("summation_payload_hedges") > 0
+
+
+def test_replacements_of_incomplete_groups_are_distinct():
+    network = SummationNetwork(400)
+    groups = network.assignment.shards[1].groups
+    reporters = network.reporters.difference(*groups[:4])
+    topology = network.get_engine(groups[0][0]).summation.topology
+    replicas = [topology.list_groups(Key(Kind.STATE, block=1), index, reporters)[0] for index in (0, 2, 4, 6)]
+    assert sorted(map(sorted, replicas)) == sorted(map(sorted, groups[4:]))

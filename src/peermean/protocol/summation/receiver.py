@@ -21,7 +21,7 @@ class SessionContext:
     topology: Topology
     timer: BatchTimer
     replica_group_index: int
-    """From this index on, the first group of each shard with 6 `reporters` computes the values."""
+    """The group of each shard that computes the values, unless it lacks 6 `reporters` or fails."""
     reporters: frozenset[int]
     """The holders that the manifest lists as running. Every member has the same set."""
 

@@ -99,16 +99,28 @@ class Topology:
     def _list_groups(
         self, key: Key, replica_group_index: int, reporters: frozenset[int] = frozenset()
     ) -> list[Group]:
-        """Groups and members that have reported at the close come first."""
-        first_index = replica_group_index
-        if key == TOTALS_KEY and self._totals_group_index is not None:
-            first_index = self._totals_group_index
+        """Groups and members that have reported at the close come first.
+
+        Bundles start at every second index, so the replacements of their groups are distinct ones in between.
+        """
         groups = self.select_shard(key).groups
-        ordered_groups = sorted(
-            groups[first_index:] + groups[:first_index],
-            key=lambda group: len(reporters.intersection(group)) < GROUP_THRESHOLD,
+        counts = [len(reporters.intersection(group)) for group in groups]
+        is_incomplete = [count < GROUP_THRESHOLD for count in counts]
+        first_index, parity = replica_group_index, replica_group_index % 2
+        candidates = sorted(
+            filterfalse(is_incomplete.__getitem__, range(len(groups))),
+            key=lambda index: (index % 2 == parity, -counts[index]),
         )
-        return [_rotate_reporters(group, reporters, self._offset) for group in ordered_groups]
+        rank = sum(is_incomplete[parity:first_index:2])
+        if key == TOTALS_KEY and self._totals_group_index is not None:
+            first_index, rank = self._totals_group_index, self._offset + self._totals_group_index
+            candidates.sort()  # The same group must send all bundles.
+        if is_incomplete[first_index] and candidates:
+            first_index = candidates[rank % len(candidates)]
+        indexes = sorted(
+            [*range(first_index, len(groups)), *range(first_index)], key=is_incomplete.__getitem__
+        )
+        return [_rotate_reporters(groups[index], reporters, self._offset) for index in indexes]
 
 
 def order_holders(shard: Shard, decoder: int, replicas: Group, reporters: frozenset[int]) -> tuple[int, ...]:
