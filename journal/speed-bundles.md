@@ -63,6 +63,33 @@ These cases have 2,000 lanes and no processor time, and ran once or twice.
 
 **The result certificate** was forwarded in the job that stored the batch, and frames leave only between jobs. So each hop of its flood waited for 13 ms of CPU, on a core that three others shared. That is the profile's figure, and the gain was not measured alone.
 
+## On 1,000 nodes
+
+One series each of cb1df0fc and of release 0.5.0, on the same machines, which lost 13% of their time to their hosts. **That commit lacks the rule for late sources and the distinct replacements below, and no cluster has run them.**
+
+| Median from the manifest to the totals, s | 0.5.0 | cb1df0fc |
+|---|---|---|
+| 40 new topics | 1.18 | 1.05 |
+| 40 with history, which took two slots at cb1df0fc | 0.73 | **0.74** |
+| One session | 0.17 | **0.18** |
+| 40 with a fifth paused | 2.36 for 1ae10b34, on faster machines | 0.95 |
+
+So the paused case gained, and **the plain burst did not**, although its update frames halved and its decodings and failed groups fell six- and tenfold. The goal of halving this path is missed.
+For new topics, the summation's handlers and the writes fell from 32 to 27 ms per node. TLS handshakes rose from 8 to 11 ms, because a replaced group has no standing links to the other shards.
+
+*Wrong guess:* nearly all running holders report before the certificate. The number of handshakes suggests three quarters (estimated). Then 40% of the groups are replaced, and each fell back to the next complete one, so bundles piled up.
+Replacements are now distinct. With a quarter of the reports late, an eighth of the machines three times slower, 3,500 lanes and 1.5 times the costs above, two seeds gave:
+
+| | Median | p99 |
+|---|---|---|
+| Before bundles | 1,444, 1,677 | 1,835, 1,912 |
+| cb1df0fc's rules | 859, 1,077 | 1,137, 1,226 |
+| With late sources | 683, 782 | 1,086, 1,032 |
+| And distinct replacements | 643, 507 | **1,265**, 749 |
+| The same without late reports: 4 bundles; 8 | 760, 651; 1,606, 887 | 847, 859; 1,655, 1,225 |
+
+The simulator thus predicts a gain for cb1df0fc that the cluster did not show. It has no handshakes, no stolen time, and none of the engine's other work.
+
 ## What failed
 
 - *Wrong guess:* one bundle is best, since frames dominate. It had a quarter of the frames, and was slower than before: one replica then handles 27 MB. At 20 Mbit/s it took 5.9 s instead of 2.1.
@@ -77,6 +104,9 @@ These cases have 2,000 lanes and no processor time, and ran once or twice.
 In the simulator, the median times are 13 ms for the shares, 72 for the shards' sums, 95 for the last state, 120 for the counts, 195 for the other lane masks and 245 for the totals. Each step is mostly one replica's bytes.
 The lane masks cost the most: a replica receives 21 unpacked shares, because they must open by position.
 
+A lone session takes 25 ms per hop on the cluster, with hardly any bytes. That is waiting for a core or for the host, and it bounds a burst too.
+Reports that arrive after the certificate are lost to the choice of groups. A coordinator that merged later bits would save most replacements and their handshakes. That was not built.
+
 After the totals, every member spends about 45 ms, which is 0.18 s at 4 nodes per core. In the profile, 14 ms store the outcomes, 6 read session records, 5.5 build and hash the openings, 4 answer the benchmark's queries, and 3 each verify the certificate and log.
-No item is large. Of the first, 4.6 ms read each announcement and history again. None of that was changed.
+No item is large. Of the first, 4.6 ms read each announcement and history again. Those reads remain.
 Histories, deletions and collections take 411 ms per node, but start 1.5 s after its result.
