@@ -55,8 +55,14 @@ With the [joint close](speed-joint-close.md), and without the summation's polls,
 | Socket writes per member | 144, 150, 149 | 52, 54, 53 |
 | KB per member | 75, 78, 75 | 55, 55, 52 |
 
-**Real machines have not confirmed this.** One run of 1,000 nodes, on other machines than the first, had its manifest at 0.37 s for one session and 0.77 s for 40 new topics, against 0.38 and 0.75 s.
-Those machines lost twice as much time to their hosts, and unchanged steps took 1.3 to 1.5 times as long there. No control ran on them. The relays' sums cost a node 2.8 ms there on average, and no collector polled.
+1,000 nodes ran release 0.5.0 and cb1df0fc once each on the same machines. The second includes the gains of the runtime and the summation.
+
+| Manifest on the median node, s | 0.5.0 | cb1df0fc |
+|---|---|---|
+| One session | 0.63 | 0.37 |
+| 40 sessions | 0.99 | 0.74, and 1.5 for those that [took a second slot](speed-joint-close.md#what-the-model-missed) |
+
+**Neither is halved.** The relays' sums cost a node 2.8 ms there on average, and no collector polled.
 
 ## What stands in the way
 

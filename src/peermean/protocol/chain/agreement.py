@@ -66,6 +66,10 @@ class AgendaAgreement(Subject[SlotValue]):
         self._has_coordinator = False
         self._is_holding: bool | None = None
         """None until this member, as a coordinator, first waits for the rest of a burst."""
+        self._is_paced: bool | None = None
+        """Likewise, for further announcements."""
+        self._proposal_seconds: float | None = None
+        """The monotonic time at which the latest proposal arrived."""
         self._parts = parts
         self._cancelled_ids: set[bytes] = set()
         """Those whose cancellation had arrived when the view began. Its coordinator has had it too."""
@@ -113,6 +117,11 @@ class AgendaAgreement(Subject[SlotValue]):
                 self.slow_leaders.append(leader)
         self._view_start = None
 
+    def record_decision(self, value: SlotValue) -> None:
+        if self._proposal_seconds is not None:
+            voting_seconds = self.context.get_monotonic_seconds() - self._proposal_seconds
+            self.rules.pool.admission_pacer.record_decision(value.agenda, voting_seconds)
+
     def handle_view(self, view: int, leader: int) -> None:
         self.end_view()
         self._propose = self._pending_validation = None
@@ -146,6 +155,7 @@ class AgendaAgreement(Subject[SlotValue]):
     def validate_value(self, value: SlotValue, view: int, leader: int, on_valid: Callback) -> None:
         self._begin_view()
         self.proposed_views.add(view)
+        self._proposal_seconds = self.context.get_monotonic_seconds()
         self._validate_agenda(value, leader, on_valid)
         # Adding them starts the holders' repair, which must not delay the vote.
         self.context.call_later(0.0, partial(self._add_certificates, value.agenda))
@@ -192,10 +202,23 @@ class AgendaAgreement(Subject[SlotValue]):
         self._is_holding = False
         self._start_proposal()
 
+    def _awaits_announcements(self, agenda: Agenda) -> bool:
+        """Return whether the proposal should wait for the pacer. The first True starts a timer."""
+        if not (delay_seconds := self.rules.pool.admission_pacer.get_delay_seconds(agenda)):
+            return False
+        if self._is_paced is None:
+            self._is_paced = True
+            self.context.call_later(delay_seconds, self._end_pause)
+        return self._is_paced
+
+    def _end_pause(self) -> None:
+        self._is_paced = False
+        self._start_proposal()
+
     def _start_proposal(self) -> None:
         if self._propose is None or not self.has_work or self._is_burst_incomplete():
             return
-        if value := self.build_value():
+        if (value := self.build_value()) and not self._awaits_announcements(value.agenda):
             propose, self._propose = self._propose, None
             propose(encode(value))
 

@@ -26,6 +26,7 @@ from typing import Annotated
 import msgspec
 
 from peermean.decoding import ProtocolViolationError
+from peermean.protocol.chain.admission_pacer import AdmissionPacer
 from peermean.protocol.chain.admitted_sessions import AdmittedSessions
 from peermean.protocol.chain.transitions import SessionStage
 from peermean.protocol.components.component import Component, FrameHandlers
@@ -70,6 +71,8 @@ class CertificatePool(Component):
         on_certificate: Callable[[SnapshotCertificate], None],
     ) -> None:
         super().__init__(services)
+        self.admission_pacer = AdmissionPacer(services)
+        """It is here because the pool outlives the slots."""
         self._sessions = sessions
         self._on_certificate = on_certificate
         self._shards = services.roster.shard_assignment.shards

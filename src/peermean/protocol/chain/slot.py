@@ -83,6 +83,7 @@ class Slot(Endpoint):
     def apply_decision(self, decision: Decision, value: SlotValue) -> None:
         self.decided = value
         self.agreement.consensus.adopt_decision(decision)
+        self.agreement.record_decision(value)
         self._record_delays()
         if joint_ids := [
             item.admission.session_id for item in value.openings if not item.needs_price_agreement
