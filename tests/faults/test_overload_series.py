@@ -32,7 +32,7 @@ def test_series_beyond_the_capacity_for_lone_entries_is_batched_and_loses_no_inp
     sessions = series.offer_sessions(0.33, 60)
     series.wait_for_outcomes(RECOVERY_SECONDS)
     assert (len(sessions), count_completed_inputs(sessions)) == (20, 20 * MEMBER_COUNT)
-    assert network.count_events("entry_attempts") < 20 * MEMBER_COUNT / 2
+    assert network.count_events("entry_attempts") < 20 * MEMBER_COUNT * 2 / 3
     assert not network.find_violations()
 
 

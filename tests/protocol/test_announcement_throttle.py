@@ -1,11 +1,14 @@
 """An organizer is slowed only from an overload on, and then recovers its rate."""
 
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 
 from peermean.errors import UnavailableError
+from peermean.protocol.chain.admitted_sessions import MAX_OVERDUE_COUNT, OVERDUE_SECONDS
 from peermean.protocol.chain.announcement_throttle import HISTORY_SECONDS, AnnouncementThrottle
+from peermean.protocol.chain.pipeline import Pipeline
+from peermean.testing.checked_network import CheckedNetwork
 
 
 def count_accepted(throttle, start_seconds, duration_seconds):
@@ -42,6 +45,23 @@ def test_endless_overload_starves_no_organizer():
         throttle.admit_announcement(number * (HISTORY_SECONDS + 1), is_overloaded=True)
         with pytest.raises(UnavailableError):
             throttle.admit_announcement(number * (HISTORY_SECONDS + 1) + 1, is_overloaded=True)
+
+
+@pytest.mark.parametrize(
+    ("organizer", "grace_seconds", "is_refused"), [(0, 0, True), (1, 0, False), (0, 60, False)]
+)
+def test_only_own_sessions_that_are_overdue_after_their_grace_period_refuse_an_announcement(
+    monkeypatch, organizer, grace_seconds, is_refused
+):
+    network = CheckedNetwork(9, seed=1, organizer_count=2)
+    network.announce_session(topic="first")
+    monkeypatch.setattr(Pipeline, "freeze_sessions", lambda pipeline, session_ids: None)
+    for number in range(MAX_OVERDUE_COUNT + 1):
+        fields = {"topic": str(number), "organizer": organizer, "grace_seconds": grace_seconds}
+        network.close_session(network.announce_session(**fields))
+    network.simulation.run_for(OVERDUE_SECONDS + 3)
+    with pytest.raises(UnavailableError, match="overloaded") if is_refused else nullcontext():
+        network.announce_session(topic="last")
 
 
 def test_throttle_ends_without_further_refusals():

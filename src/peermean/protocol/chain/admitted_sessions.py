@@ -76,7 +76,8 @@ class SessionState:
     terms: SessionTerms | None = None
     min_wait_seconds: float = 0.0
     """From the close to the freeze, for the reports of pending requests to arrive."""
-    closed_at_seconds: float = math.inf
+    due_at_seconds: float = math.inf
+    """The end of its grace period, which any member can use up without causing load."""
     manifest_slot_number: int | None = None
 
 
@@ -177,7 +178,9 @@ class AdmittedSessions:
             if eligibility.is_closed(self._registry.unfinished[session_id]):
                 self._registry.mark_closed(session_id)  # A clock that is set back must not reopen it.
                 self._apply_event(session_id, SessionEvent.CLOSE_VERIFIED)
-                self.states[session_id].closed_at_seconds = self._host.get_monotonic_seconds()
+                self.states[session_id].due_at_seconds = (
+                    self._host.get_monotonic_seconds() + self._get_grace_seconds(session_id)
+                )
                 submitter.load.end_pacing(session_id)
                 if grace_seconds := self._get_grace_seconds(session_id):
                     self.states[session_id].min_wait_seconds = min(report_seconds, grace_seconds)
@@ -238,7 +241,7 @@ class AdmittedSessions:
         """
         now_seconds = self._host.get_monotonic_seconds()
         overdue_count = sum(
-            OVERDUE_SECONDS < now_seconds - state.closed_at_seconds < MAX_OVERDUE_SECONDS
+            OVERDUE_SECONDS < now_seconds - state.due_at_seconds < MAX_OVERDUE_SECONDS
             for session_id, state in self.states.items()
             if (record := self._registry.unfinished.get(session_id))
             and record.organizer == self._services.own_index

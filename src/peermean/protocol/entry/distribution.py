@@ -147,14 +147,15 @@ class Distribution:
             self._await_receipts(wait_seconds, MAX_RECEIPT_WAIT_COUNT)
 
     def _await_receipts(self, wait_seconds: float, wait_count: int) -> None:
-        """Wait half of `wait_seconds` at a time: twice, and then for as long as further receipts arrive."""
+        """Wait half of `wait_seconds` at a time: twice, and then while receipts save long uploads."""
         receipt_count = len(self.receipts)
 
         def handle_timeout() -> None:
             is_first = wait_count == MAX_RECEIPT_WAIT_COUNT
             if self.is_complete:
                 return
-            if wait_count > 1 and (is_first or len(self.receipts) > receipt_count):
+            is_useful = self._estimate_offset_seconds() > MIN_ROUND_TRIP_SECONDS
+            if wait_count > 1 and (is_first or (is_useful and len(self.receipts) > receipt_count)):
                 self._await_receipts(wait_seconds, wait_count - 1)
             else:
                 self._extend_receipt_wait()
@@ -163,11 +164,7 @@ class Distribution:
 
     def _extend_receipt_wait(self) -> None:
         """If the missing offsets are large, wait as long as their upload to the verifiers would take."""
-        clock, index_count = (
-            self._context.services.clock,
-            self.shard.count_share_indexes(self._awaited_holders - self._stream_holders),
-        )
-        upload_seconds = estimate_upload_seconds(GROUP_THRESHOLD * index_count * self._offset_bytes)
+        clock, upload_seconds = self._context.services.clock, self._estimate_offset_seconds()
         if upload_seconds > clock.round_trip_seconds:
             max_seconds = max(
                 DOWN_ROUND_TRIPS * clock.round_trip_seconds, self._context.upload_time_share * upload_seconds
@@ -175,6 +172,10 @@ class Distribution:
             clock.call_later(min(upload_seconds, max_seconds), self._complete_receipts)
         else:
             self._complete_receipts()
+
+    def _estimate_offset_seconds(self) -> float:
+        index_count = self.shard.count_share_indexes(self._awaited_holders - self._stream_holders)
+        return estimate_upload_seconds(GROUP_THRESHOLD * index_count * self._offset_bytes)
 
     def _complete_receipts(self) -> None:
         if not self.is_complete:
