@@ -6,7 +6,7 @@
 The sender could not tell that from a copy in its own queue.
 
 In the simulator, the first offers are 20 MB. Timeouts made that 2,900 MB within 11 s. The clock's round trip stayed at its minimum of 0.1 s, while the queues held minutes.
-A probe is repeated every 3 s, and the answer to an earlier one is then taken for the latest one's. That underestimate is not fixed.
+A probe is repeated every 3 s, and the answer to an earlier one is then taken for the latest one's. That underestimate was [fixed later](bugs/round-trip-underestimate.md).
 
 ## Options
 

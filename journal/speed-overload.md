@@ -1,5 +1,7 @@
 # An endless series of sessions
 
+[A later design](overload.md) has replaced the priority for entries, and built most of what this page lists as missing.
+
 ## Problem
 
 Under overload the system should slow down without losing inputs, and hold 3 sessions a second. With `--nodes 12 --runs 120:rate=3` it refused 91 sessions for lack of inputs.
@@ -92,7 +94,7 @@ The real runs were not traced. Simulated, with 16 sessions and receipts that tak
 
 A probe's answer waits for a whole sharing only if that goes to the owner too. So the rule now applies to an owner outside its own mask shard and the issuer's home shard, which is about 88% of 1,000 members (computed).
 It allows twice the owner's own sharing, since an issuer that is a holder may have a longer queue than most. On 120 simulated members, one stopped issuer takes **3.8 s instead of 8.7.** It has not run on many machines.
-The other owners keep the timeout (`tests/open_bugs/test_stopped_issuers.py`), and so does everybody against a cheater that answers its probes.
+The other owners keep the timeout ([fixed since](bugs/stopped-issuer.md)), and so does everybody against a cheater that answers its probes.
 
 ## The rush
 

@@ -40,7 +40,7 @@ Priorities were a wrong guess: the coordinator was busy with frames, while its n
 
 - **An early backup on slow links** (`tests/open_bugs/test_early_backups.py`). With round trips of 80 ms, a view without a fault outlasts the backup's delay, so the note is still false. After three notes, `node report` advises to ask that member to check its node.
   Voters could send the backup's copy only after the delay. That was not built, since it changes the timing of every vote.
-- **A third call on slow uplinks** (`tests/open_bugs/test_slow_uplink_retries.py`). See the next section.
+- **A third call on slow uplinks** ([fixed since](bugs/slow-uplink-retries.md)). See the next section.
 
 ## Changed tests
 
