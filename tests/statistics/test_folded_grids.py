@@ -1,4 +1,4 @@
-"""A few liars that cancel honest members on a folded grid neither withhold lanes nor lengthen the vector."""
+"""Members that cancel on a folded grid: the margin covers them, and a few liars withhold no lanes."""
 
 import msgspec
 import numpy as np
@@ -10,6 +10,8 @@ from peermean.testing.freight import generate_market
 from peermean.testing.levels import is_publishable
 from peermean.testing.topic import Topic
 from tests.statistics.liars import claim_maximum
+from tests.statistics.pooling import create_topics, get_columns, run_sessions
+from tests.statistics.support import create_spec, create_submissions
 
 MEMBER_COUNT, LANE_COUNT = 950, 2000
 
@@ -29,3 +31,15 @@ def test_liars_withhold_few_lanes_of_a_new_topic_in_a_large_alliance(liar_count)
     contributions = session.list_contributions() + [layout.create_extreme_contribution()] * liar_count
     lanes = split_contributions(layout, session.totals, contributions)
     assert [is_publishable(lane.format, lane.levels, 5) for lane in lanes] == is_published.tolist()
+
+
+@pytest.mark.parametrize(("majority_cost", "minority_cost"), [(1100, 4900), (1300, 5780), (5780, 1300)])
+@pytest.mark.parametrize(("member_count", "minority_count"), [(24, 4), (60, 6), (60, 12)])
+def test_margin_covers_a_minority_that_cancels(member_count, minority_count, majority_cost, minority_cost):
+    centers = np.where(np.arange(member_count) < minority_count, minority_cost, majority_cost)
+    factors = np.random.default_rng(0).lognormal(0, 0.05, (member_count, 501))
+    costs = np.minimum(np.rint(100 * centers[:, np.newaxis] * factors), 600_000)
+    spec = create_spec([(500, 6000)] * 501, mode="protected")
+    sessions = run_sessions(create_topics(4), spec, create_submissions(costs))
+    errors = np.abs(get_columns(sessions, "mean") - costs.mean(axis=0) / 100)
+    assert np.mean(errors <= get_columns(sessions, "margin")) >= 0.93

@@ -13,6 +13,7 @@ import numpy as np
 
 from peermean.statistics.exact.ranks import describe_ranks, select_windows
 from peermean.statistics.protected.encoding import ClassEncoding
+from peermean.statistics.protected.folding import bound_cancelled_offsets
 from peermean.statistics.protected.honest_bounds import bound_honest_means
 from peermean.statistics.protected.inputs import MAX_PERSISTENT_DEVIATIONS
 from peermean.statistics.protected.knots import add_rows
@@ -27,8 +28,6 @@ _DISTANT_OMISSION_RATE = 0.03
 _DEVIATION_COUNT, _MOVE_SHARE = 1.85, 0.02
 # Without any change it needs more, because rounding and omissions hide some outliers.
 _MIN_DEVIATION_COUNT = 2.2
-# It also has this share of the interval that folding leaves for the plain mean.
-_GRID_FOLDING_SHARE = 0.3
 _BISECTION_STEP_COUNT = 32
 
 
@@ -143,13 +142,17 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
         # If most costs are beyond an outermost knot, their mean can be anywhere up to the end of the range.
         has_majority = sums.outermost_counts > MAX_OUTERMOST_SHARE * counts
         changes += add_rows(np.abs(lane_class.bounds - means) * has_majority)
+    elif lane_class.format.is_folded:
+        offsets = bound_cancelled_offsets(lane_class, counts, sums.segments)
+        changes = np.abs(changes + sums.cancelled_counts / counts * offsets).max(axis=0)
+        # `minorities` lacks the distant member of each pair, which is at twice the pair's offset.
+        pair_squares = sums.cancelled_counts / 2 * np.square(2 * offsets).max(axis=0)
+        variances += encoding.distant_omission_factor * _DISTANT_OMISSION_RATE * pair_squares
     # An end of the range cuts off the noise in one direction, by 0.4 deviations on average.
     deviations = np.sqrt(factor_variances) * np.abs(means)
     changes = np.abs(changes) + np.maximum(
         0.4 * deviations - np.abs(lane_class.bounds - means).min(axis=0) / 8, 0
     )
-    if not encoding.has_band:
-        changes += _GRID_FOLDING_SHARE * add_rows((upper - lower) * lane_class.widths) / counts
     errors = np.sqrt(variances) / counts
     margins: FloatArray = np.maximum(_DEVIATION_COUNT * errors + changes, _MIN_DEVIATION_COUNT * errors)
     return margins + encoding.has_band * _MOVE_SHARE * np.abs(means - encoding.centers)

@@ -13,7 +13,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from peermean.crypto.expression import Expression
-from peermean.statistics.protected.knots import LaneFormat
+from peermean.statistics.protected.knots import LaneClass, LaneFormat
 from peermean.statistics.spec import BooleanArray, FloatArray
 from peermean.statistics.vector.columns import Interval
 
@@ -76,6 +76,14 @@ def remove_cancelled_members(
     return np.clip(
         segments - cancelled_counts * _find_lower_segments(counts, segments), 0, counts - cancelled_counts
     )
+
+
+def bound_cancelled_offsets(lane_class: LaneClass, counts: FloatArray, segments: FloatArray) -> FloatArray:
+    """Return the mean cost of the lowest pair that cancels and of the highest, minus that in `segments`."""
+    knots, middle = lane_class.knots, len(lane_class.knots) // 2
+    estimates = lane_class.integrate_shares(_find_lower_segments(counts, segments).astype(np.float64))
+    offsets: FloatArray = (knots[[0, middle - 1]] + knots[[middle, -1]]) / 2 - estimates
+    return offsets
 
 
 def _find_lower_segments(counts: FloatArray, segments: FloatArray) -> BooleanArray:
