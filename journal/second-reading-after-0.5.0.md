@@ -35,3 +35,25 @@ It left out `tests/statistics/`, and did not derive the reference formulas in `t
 
 The seeded fault runs (240 instead of 30), the errors at every read and write, the control for false shares, the honest bounds with omitted members, and the stale formula results.
 The expected failure for linked prices after lost disks had become a test that accepts withheld prices. It is an expected failure again, because [that fallback was removed](failed-openings.md).
+
+## The tests of figures
+
+This part is model-made too, by another model that wrote none of the changes. It read the changed released tests in `tests/statistics/`, the figures' tests in `tests/open_bugs/`, and the references in `testing/`.
+
+| Test | Verdict |
+|---|---|
+| Five carriers on the only lane: error 12% to 15%, coverage 95% to 93% | Restored |
+| Two liars that steer the band: withheld lanes 2% to 3% | Restored |
+| A lane without a price in a constraint | Its budget no longer bound, so the new assertion showed nothing. A lower budget must now be met exactly |
+| A first mean of costs of 20 units: error 3% to 6% | Needed, at 5.1%. Now an expected failure |
+| The width of `honest_lower` and `honest_upper` | Needed for omitted members. Only the wide range had an expected failure, and now the ordinary one has too |
+| Ten liars, the period of a move, and lanes that liars withhold in a first period | `test_released_limits.py` has each released limit |
+| Light liars' bounds, the worst case of a band, `coarse_grid` in the proof's test, two digests, and the two deleted expected failures | They follow the behavior, and are as strict |
+| A majority near an end of the range | Weaker by at most 2 of 30 lanes, whose median is beyond the range |
+| The examples run up to three times | Weaker: only a frequent `unstable_price` fails them |
+| Tests with `publish_unstable_prices` | They keep their limits on all prices, but for a patched product. That a price is published is checked only by shares, in `test_steering.py` and `test_linked_steering.py` |
+
+`testing/winsorizing.py` and `testing/levels.py` restate the product's rules with the same constants, so they find coding errors and no wrong rule.
+With them, the fault runs' checks of figures passed 2,139 sessions of 9 to 40 members with up to two liars, whose vectors were added directly.
+A load test's own checker expected the plain mean of the contributions wherever all are within the reported band. That no longer holds on a grid: with 8 carriers, 80% of such first means differ, by up to 9%, and `outside_count` and `limits` do not show it.
+The mean follows the documented trim and stays within `liar_bound`. `test_estimate_quality.py` has the expected failure for the report.

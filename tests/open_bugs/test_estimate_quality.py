@@ -7,6 +7,7 @@ import numpy as np
 from peermean.frozen.version5.plan import Version5Plan
 from peermean.testing import topic as topics
 from peermean.testing.topic import Topic
+from tests.open_bugs.support import parametrize_trigger
 from tests.open_bugs.test_statistics import expect_failure
 from tests.statistics.curve_markets import list_liars
 from tests.statistics.markets import compute_errors, generate_table
@@ -85,3 +86,15 @@ def test_bounds_for_two_liars_are_narrow_in_a_wide_range():
 def test_shift_of_a_first_weighted_figure_is_at_most_twice_the_range_over_the_count():
     results = search_shifts("weighted price", "wide", 500, False, seed=100)
     assert max(np.nanmax(item.compute_ratios()) for item in results) <= 2
+
+
+@parametrize_trigger("period_count", 2, 1, "on a grid, the trim also changes costs within the reported band")
+def test_mean_without_limited_members_is_that_of_the_contributions(period_count):
+    topic, submissions = Topic(), create_submissions(generate_costs(8))
+    *_, session = (topic.run_session(SPEC, submissions) for _ in range(period_count))
+    contributions = session.list_contributions()
+    costs, counts = (
+        np.array([getattr(item, name) for item in contributions]) for name in ("costs", "counts")
+    )
+    errors = compute_errors(session.get_column("mean"), np.mean(costs, axis=0, where=counts > 0) / SPEC.scale)
+    assert np.max(errors[session.get_column("outside_count") == 0]) < 0.1

@@ -120,7 +120,7 @@ def test_minority_of_liars_gets_no_price_withheld(member_count, liar_count):
 
 
 def test_lane_without_a_price_enters_a_constraint_with_its_own_cost():
-    spec, topic = create_curve_spec(constraints=(Constraint({"L0": 1, "L1": 1}, max=3300),)), Topic()
+    spec, topic = create_curve_spec(constraints=(Constraint({"L0": 1, "L1": 1}, max=2600),)), Topic()
     ordinary = create_submissions((SYMMETRIC, FLOOR, 10))
     topic.run_session(spec, ordinary)
     submissions = create_submissions((AMBIGUOUS_CURVE, FLOOR, 5))
@@ -130,7 +130,7 @@ def test_lane_without_a_price_enters_a_constraint_with_its_own_cost():
         session = topic.run_session(spec, submissions)
         first, second, *_ = session.lanes
         assert (first.withheld_reason, first.price) == ("conflicting_curves", None)
-        assert read_protections(session).substitute_prices["L0"] + second.price <= 3300.001
+        assert read_protections(session).substitute_prices["L0"] + second.price == pytest.approx(2600)
 
 
 @pytest.mark.parametrize("factor", [0.24, 2.9])

@@ -128,7 +128,7 @@ def test_two_liars_that_steer_the_band_cause_no_miss(lane_count, liar):
     spec = table.create_spec()
     for period in (*[table] * 4, table.scale_costs(1.6), table.scale_spread(3), split_modes(table)):
         session = topic.run_session(spec, period.create_submissions(spec), [liar] * 2)
-        assert np.isnan(session.get_column("honest_lower")).mean() < 0.03
+        assert np.isnan(session.get_column("honest_lower")).mean() < 0.02
         assert list_failures(session) == []
 
 

@@ -61,9 +61,9 @@ def test_five_carriers_always_get_an_unbiased_mean_and_its_margin_on_the_only_la
     spec = create_protected_spec([RANGE])
     lanes = [Topic(12, seed=seed).run_session(spec, submissions).lanes[0] for seed in range(400)]
     counts, means, margins = np.array([(lane.count, lane.mean, lane.margin) for lane in lanes]).T
-    assert (set(counts), means.tolist()) == ({5}, pytest.approx([1900] * 400, rel=0.15))
+    assert (set(counts), means.tolist()) == ({5}, pytest.approx([1900] * 400, rel=0.12))
     assert means.mean() == pytest.approx(1900, rel=0.004)
-    assert np.mean(np.abs(means - 1900) <= margins) >= 0.93
+    assert np.mean(np.abs(means - 1900) <= margins) >= 0.95
 
 
 @pytest.mark.parametrize("cost", [101_000, 199_000])
