@@ -1,5 +1,7 @@
 # From the manifest to the stored result
 
+[Bundles and reporters](speed-bundles.md) have since replaced the per-session values and the polls before the manifest.
+
 ## Problem
 
 The budget is 0.8 s for a burst of 40 sessions on 1,000 nodes. [On 640 nodes](speed-many-machines.md) the median member had its totals 2.0 s after the manifest, and the 95th percentile after 3.5 s.

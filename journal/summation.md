@@ -1,5 +1,7 @@
 # Summation over shards
 
+[Bundles and reporters](speed-bundles.md) have since replaced the per-session values and the polls before the manifest.
+
 ## Problem
 
 After the manifest, every member needs the same totals, although 16 of each shard's 64 share indexes may cheat and a quarter of the members may fail. `protocol/summation` does that, and its docstring is the specification.
