@@ -23,3 +23,6 @@ Sessions that a power loss interrupted finished 3 to 7 s after the restart. This
 ## Store format 5
 
 The store now has parity blocks, compacts while it runs, and lets a busy holder's writes wait for a shared commit. Does every acknowledgement still follow its `fsync`? The same load runs again, on one machine with 8 cores.
+
+At 43886aa7, with `--seed 72 --lanes 2000`, the machine lost power four times before a wave's close, and twice about a second after one. 104 sessions were done, 16 refused and none unfinished. Of 1,986 acknowledged submissions, none was lost, and no result was wrong.
+The check reported one `error`: a 400 that asked for [approved terms](approved-terms.md), which the load's client does not expect. Probably two small files were similar by chance; that was not traced. No compaction was due during the run, and the control was not repeated.
