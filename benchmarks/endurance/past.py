@@ -20,6 +20,7 @@ from peermean.node.archive.archiver import Archiver
 from peermean.node.node import SOFTWARE_VERSION
 from peermean.node.owner.result_figures import STORED_PERIOD_COUNT, FigureCache
 from peermean.node.runtime.host import NodeHost
+from peermean.node.runtime.scheduler import Scheduler
 from peermean.protocol.chain.chain import NumberedDecision
 from peermean.protocol.chain.checkpoint import Checkpoint, SequenceRange
 from peermean.protocol.chain.values import Agenda, SlotValue
@@ -110,7 +111,7 @@ class PastWriter:
         roster = self._roster = plan.roster
         self._store = store
         self._identities = [plan.get_identity(index) for index in range(plan.node_count)]
-        host = self._host = NodeHost(roster, store, scheduler=None, send_frame=None)
+        host = self._host = NodeHost(roster, store, Scheduler(lambda: None, store), send_frame=None)
         self._registry = Registry(roster, host)
         self._histories = HistoryStore(host, roster.version)
         self._outcomes = OutcomeStore(roster, host, self._registry, self._histories)
