@@ -54,3 +54,8 @@ The run found three regressions since 0.5.0, none of which had shown on 64 nodes
 
 The changes to the vote collection, the summation and the pacing of entries were tuned in the simulator, and on at most 40 node processes. Relays add votes only in a large alliance, and the series collapsed only on 1,000 nodes.
 The same machines' sizes, runs and seed are used again, with `60:rate=0.33` added.
+
+## Question 3: what is the ratio to release 0.5.0?
+
+The machines of questions 1 and 2 differed by about a third, so only alternating runs on one set can tell. The pauses between admission slots and the wait after a joint close act only from 256 members on, or were wrong at 1,000, and have run only in the simulator.
+Both versions run three times with new seeds and no profiler, and once with 120 sessions. The series runs again, because its first run ended without a report.
