@@ -12,6 +12,7 @@ A superseded entry names its replacement in its first line.
 | [shards](shards.md) | A shard is 8 neighborhoods with the least overlap; outbound-only members count as one holder | |
 | [batches](batches.md) | Sessions that close together share one run of the protocol | In part |
 | [chain](chain.md) | A proposer names each batch and the manifest commits it, so no session is opened twice | In part |
+| [failed-openings](failed-openings.md) | Why a session that lost disks stall after its manifest stays delayed | |
 | [cancellation](cancellation.md) | Consensus decides a cancellation; turnout is a sample on demand | In part |
 | [agreement](agreement.md) | Two phases with locks instead of Simplex | In part |
 | [omissions](omissions.md) | Neighbors object to needless omissions in every view | Yes |
@@ -136,9 +137,22 @@ A superseded entry names its replacement in its first line.
 | [speed-summation](speed-summation.md) | Digests in place of most shares, polls at the freeze, a limit on summing slots, and announcements as deltas | |
 | [speed-entry](speed-entry.md) | Why submissions got 503; issuer timeouts, one stored value per sharing, slow uplinks, the profile of 1,000 nodes, and why a lone entry cannot reach 190 ms | |
 | [speed-fan-out](speed-fan-out.md) | A node with hundreds of links: shared TLS buffers, standing links, replies without pings, and quiet rounds | |
-| [speed-overload](speed-overload.md) | Why a series of sessions collapsed, the priority of entries under overload, the rate that holds, stopped issuers, and the slowest acknowledgements of a burst | |
+| [speed-overload](speed-overload.md) | Why a series of sessions collapsed, the priority of entries under overload, the rate that holds, stopped issuers, and the slowest acknowledgements of a burst | In part |
 | [roster-growth](roster-growth.md) | What grows with 10,000 members, 4,000 full members and a year of versions | |
 | [sustained-load](sustained-load.md) | The backlog at 3 sessions a second no longer grows, but p99 is 43 s instead of 20 | In part |
+| [where-the-time-goes](where-the-time-goes.md) | The phases, the tail and the limit on 1,000 nodes, and the ratios to release 0.5.0 | |
+| [speed-request](speed-request.md) | The CPU time of a request, an announcement, a layout and a proof | |
+| [speed-holder](speed-holder.md) | What an entry costs its 128 holders, and why signatures bound a lone entry | |
+| [fingerprint-root](fingerprint-root.md) | A batch's holders get a Merkle root instead of the binding fingerprints | |
+| [speed-hops](speed-hops.md) | The cost of a frame and a commit; deferred commits | |
+| [store-parity](store-parity.md) | A parity instead of a second copy of shares; compaction | |
+| [speed-admission-slots](speed-admission-slots.md) | Pauses between admission slots | |
+| [speed-joint-close](speed-joint-close.md) | One signature for the closes of a burst | |
+| [speed-vote-sums](speed-vote-sums.md) | Relays add up the votes; why both rounds of votes remain | |
+| [speed-standby-proposers](speed-standby-proposers.md) | Absent snapshot proposers cost no timeout | |
+| [speed-bundles](speed-bundles.md) | Sessions are summed as a few vectors, by replicas that are known to run | |
+| [overload](overload.md) | Slowing down under overload, with the curve of completed against offered load | |
+| [queue-bounds](queue-bounds.md) | The bound of each queue, table and resend of the transport and the delivery | |
 
 ## Tests and reviews
 
@@ -169,3 +183,4 @@ A superseded entry names its replacement in its first line.
 | [release-review](release-review.md) | A model-made review of the last changes of 0.5.0: three fixed faults, closes without the certificate flood, and the changed tests | |
 | [sharded-cheaters](sharded-cheaters.md) | Each strategy against the sharded engine, its defense and its delay; what `observations` may name | |
 | [bug-hunt-after-0.5.0](bug-hunt-after-0.5.0.md) | Models tested 0.5.0 and its first fixes: 22 new faults, and a gap in every group of fixes | |
+| [second-reading-after-0.5.0](second-reading-after-0.5.0.md) | Model-made verdicts on whether the changed tests are as strict | |

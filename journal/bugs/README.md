@@ -21,7 +21,9 @@
 | [busy-uplink-excluded](busy-uplink-excluded.md) | One batch's upload excluded members from the next |
 | [cancellation-at-deadline](cancellation-at-deadline.md) | A cancellation at `closes_at` delayed another organizer's session |
 | [cancellation-in-minority](cancellation-in-minority.md) | An acknowledged cancellation lost after a partition |
+| [cancelled-cartel-withholds-lanes](cancelled-cartel-withholds-lanes.md) | Three liars withheld a sixth of a new topic's lanes |
 | [cancelled-session-returned](cancelled-session-returned.md) | An announcement right after a cancellation returned the cancelled session |
+| [cartels-gain-in-format-6](cartels-gain-in-format-6.md) | Format 6 doubled what three to five liars gain |
 | [catalog-publishes-costs](catalog-publishes-costs.md) | An organizer's own costs were published as attributes |
 | [catalog-rows](catalog-rows.md) | Catalogs lost lanes, and announced hidden ranges and totals |
 | [certificate-replay](certificate-replay.md) | A replayed refusal certificate stopped a decided batch |
@@ -29,6 +31,7 @@
 | [checker-caps-revisions](checker-caps-revisions.md) | The burst benchmark reported a right mean as wrong |
 | [checker-concurrent-band](checker-concurrent-band.md) | The checker ignored concurrent histories as the origin of a band |
 | [checker-ignores-substitutes](checker-ignores-substitutes.md) | The fault checker reported a right price as wrong |
+| [chosen-histories](chosen-histories.md) | A coordinator chose a session's concurrent histories |
 | [cited-loads](cited-loads.md) | A load counted although a footer or another sheet cancelled it |
 | [cleared-read-option](cleared-read-option.md) | The Python client ignored a cleared option |
 | [client-casts-arrays](client-casts-arrays.md) | The Python client changed the arrays of a submission |
@@ -92,6 +95,7 @@
 | [fetched-legacy-history-rank](fetched-legacy-history-rank.md) | After a lost disk, a late result displaced a later version's history of 0.3.0 |
 | [fetched-roster-approvals](fetched-roster-approvals.md) | `fetch-earlier` did not verify the approvals of later rosters |
 | [fetched-rosters-gap](fetched-rosters-gap.md) | `fetch-earlier --rosters` wrote a chain with gaps |
+| [file-copy-without-alert](file-copy-without-alert.md) | A member restored from a file copy was not told of its void input |
 | [forced-grid](forced-grid.md) | A changed range forces a grid (open) |
 | [forged-linked-prices](forged-linked-prices.md) | A coordinator or a wide range moved linked prices |
 | [fork-hides-session](fork-hides-session.md) | Forks hid a counted session from a member with an empty disk |
@@ -102,6 +106,7 @@
 | [fresh-noise-floor](fresh-noise-floor.md) | Fresh noise was below its minimum on a grid |
 | [full-disk-prevents-start](full-disk-prevents-start.md) | On a full disk, a node with an archive could neither start nor be backed up |
 | [full-store-never-recovers](full-store-never-recovers.md) | A volume that shares had filled stayed full |
+| [full-volume-after-stop](full-volume-after-stop.md) | A full volume stayed full if its node was stopped while the sessions ended |
 | [gaps-after-joint-restores](gaps-after-joint-restores.md) | Smaller faults of the recovery from a joint restore |
 | [gaps-in-partial-read-checks](gaps-in-partial-read-checks.md) | The checks for partial reads missed some files, and rejected valid ones |
 | [grace-period-exceptions](grace-period-exceptions.md) | Members were excluded within their grace period |
@@ -112,6 +117,7 @@
 | [half-written-standing-file](half-written-standing-file.md) | A standing submission took a half-written file |
 | [help-states-wrong-grace](help-states-wrong-grace.md) | `session create --help` stated a default grace period of 1.2 s |
 | [history-of-missing-version](history-of-missing-version.md) | Archived results of a version that does not run broke a topic's history |
+| [history-request-flood](history-request-flood.md) | A returning node flooded its neighbors with history requests |
 | [history-summary-digest](history-summary-digest.md) | No digest covered a history's summary |
 | [honest-coordinator-observed](honest-coordinator-observed.md) | `observations` blamed an honest coordinator |
 | [honest-proposer-blamed](honest-proposer-blamed.md) | An honest proposer was blamed for two compositions |
@@ -156,6 +162,7 @@
 | [malformed-document-memory](malformed-document-memory.md) | A malformed announcement took 30 times its size in memory |
 | [margin-after-fall](margin-after-fall.md) | `margin` missed high outliers after a fall of the market |
 | [margin-after-volume-fall](margin-after-volume-fall.md) | The margin of a weighted price shrank after volumes fell |
+| [margin-misses-cancelled-minority](margin-misses-cancelled-minority.md) | A first margin missed a minority that cancels |
 | [margin-misses-tail](margin-misses-tail.md) | `margin` missed costs far beyond the highest knot |
 | [margin-omits-noise-bias](margin-omits-noise-bias.md) | `margin` omitted the bias of cut noise |
 | [membership-check-timeout](membership-check-timeout.md) | A timeout made a member with a replaced key look new |
@@ -175,6 +182,7 @@
 | [noise-biases-penalty](noise-biases-penalty.md) | Noise biased a penalized price beyond its margin |
 | [nonconvex-curve](nonconvex-curve.md) | A curve that is not convex was accepted |
 | [obsolete-solves](obsolete-solves.md) | Solves of finished sessions delayed later prices |
+| [offer-amplification](offer-amplification.md) | A late holder fetched each missing share six times |
 | [old-contribution-reports](old-contribution-reports.md) | Old contribution reports answered 503 for good |
 | [old-outcome-bytes](old-outcome-bytes.md) | A stored outcome of 0.3.0 was served with a further byte |
 | [old-session-rejects-resubmission](old-session-rejects-resubmission.md) | After a lost disk, an open session of 0.1.0 rejected the resubmission |
@@ -231,6 +239,7 @@
 | [removed-member-misses-outcome](removed-member-misses-outcome.md) | A removed member never got its last outcome |
 | [removed-member-rotated-keys](removed-member-rotated-keys.md) | A removed member refused its neighbors' new keys |
 | [renamed-lanes](renamed-lanes.md) | Renamed lanes evaded the exposure budget |
+| [renewal-forks-roster](renewal-forks-roster.md) | The renewal took the number of a forgotten roster version |
 | [repeated-document](repeated-document.md) | The same document opened a second session, or got 400 |
 | [repeated-unschedule](repeated-unschedule.md) | A resent `unschedule` answered 404, and the schedule returned |
 | [repeats-after-lost-disk](repeats-after-lost-disk.md) | Repeats go unrecognized after a lost disk (open) |
@@ -263,6 +272,7 @@
 | [rotation-answers-403](rotation-answers-403.md) | An announcement answered 403 during its organizer's key rotation |
 | [rotation-during-close](rotation-during-close.md) | A key rotation could exclude its running member from a session that closes meanwhile |
 | [rotation-with-suspension](rotation-with-suspension.md) | A rotation and a suspension in one amendment cut the member off |
+| [round-trip-underestimate](round-trip-underestimate.md) | The round trip stayed at 0.1 s while queues held seconds |
 | [rounded-function-minimizer](rounded-function-minimizer.md) | An exact session misplaced the minimizer of a rounded function |
 | [running-copies](running-copies.md) | A running copy of a node can count a withdrawn input, and a clone can vote twice |
 | [running-session-reads-open](running-session-reads-open.md) | A running session reads `open` after a crash (open) |
@@ -271,17 +281,21 @@
 | [second-pass-not-announced](second-pass-not-announced.md) | A killed organizer never announced the second pass |
 | [second-period-cap](second-period-cap.md) | The second period's cap was too low |
 | [second-session-after-upgrade](second-session-after-upgrade.md) | The second open session of a small price topic was refused after the upgrade |
+| [series-collapse](series-collapse.md) | An endless series of sessions collapsed |
 | [session-conflicts-with-itself](session-conflicts-with-itself.md) | A status said that a session conflicts with itself |
 | [session-late-after-rotation](session-late-after-rotation.md) | After its organizer's key rotation, a session rejected members that fetched it anew |
 | [session-without-quorum](session-without-quorum.md) | A session without a quorum kept its period locked |
 | [sharded-test-port](sharded-test-port.md) | Regressions that the released fault tests found in the sharded engine |
 | [shared-spec-file-and-small-volume](shared-spec-file-and-small-volume.md) | A recurring rule hid another, and a small volume rejected a standing file |
+| [shares-lost-after-manifest](shares-lost-after-manifest.md) | Disks that are lost after a manifest delay its session for good |
 | [single-seed-accuracy-tests](single-seed-accuracy-tests.md) | Accuracy tests of 0.3.0 depended on their seed |
 | [skipped-slot-withholds-input](skipped-slot-withholds-input.md) | A member that skipped a slot withheld an acknowledged input |
 | [slope-outside-range](slope-outside-range.md) | A slope outside the range got a curve rejected |
 | [slow-backfill](slow-backfill.md) | Old results arrived slowly after a cancellation |
 | [slow-member-excluded](slow-member-excluded.md) | Short timeouts excluded a member with a slow disk or a long round trip |
+| [slow-name-lookups](slow-name-lookups.md) | Unanswered name lookups blocked the dials to running members |
 | [slow-price-solver](slow-price-solver.md) | Joint prices never ended if the solver needed over 4 s |
+| [slow-uplink-retries](slow-uplink-retries.md) | Bursts on slow uplinks needed up to five calls |
 | [snapshot-offers-saturate-uplinks](snapshot-offers-saturate-uplinks.md) | Repeated snapshot offers saturated the uplinks for good |
 | [split-market-steering](split-market-steering.md) | One member steered the mean of two groups |
 | [sporadic-errors-lose-values](sporadic-errors-lose-values.md) | Sporadic read errors at a start marked intact values as lost |
@@ -298,6 +312,8 @@
 | [standing-without-earlier-version](standing-without-earlier-version.md) | A standing rule submitted a period that was withdrawn under a version that the node does not run |
 | [standing-wrong-export](standing-wrong-export.md) | A standing rule counted the wrong export |
 | [status-regressions](status-regressions.md) | `delayed` returned to `running`, and `finished_at` moved back |
+| [stopped-issuer](stopped-issuer.md) | A stopped issuer delayed an acknowledgement by 10 s |
+| [store-never-shrinks](store-never-shrinks.md) | The store kept the size of its largest burst |
 | [stored-rows-after-a-restart](stored-rows-after-a-restart.md) | A start from another working directory discarded a waiting rule's rows |
 | [stored-rows-of-a-waiting-rule](stored-rows-of-a-waiting-rule.md) | A waiting rule submitted stale rows, or none |
 | [substitute-prices](substitute-prices.md) | A range lost a substitute price, and another organizer's constraint set it |
@@ -306,6 +322,7 @@
 | [summed-volume-message](summed-volume-message.md) | An error called a cost the sum of other rows, although only its volume was |
 | [surcharge-as-load](surcharge-as-load.md) | Surcharges and positive credits counted as loads |
 | [suspended-member-late-session](suspended-member-late-session.md) | A member that was suspended under 0.3.0 took late sessions as timely |
+| [terms-scan](terms-scan.md) | Each submission read the limits of every earlier catalog |
 | [test-run-did-not-end](test-run-did-not-end.md) | A test run had not ended after 210 s |
 | [three-cheating-holders](three-cheating-holders.md) | A cheater with three cheating neighbors shifts a sum |
 | [tolerance-ignores-corners](tolerance-ignores-corners.md) | `price_tolerance` missed the optimum of curves with corners |
@@ -344,6 +361,7 @@
 | [upgrade-drops-cancellation](upgrade-drops-cancellation.md) | The upgrade from 0.2.0 dropped an acknowledged cancellation |
 | [upgrade-forgets-recent-submissions](upgrade-forgets-recent-submissions.md) | The upgrade from 0.2.0 forgot the contributions that `min_period_hours` counts |
 | [upgrade-wait-from-admission](upgrade-wait-from-admission.md) | A closed session did not wait for a member that was upgrading |
+| [uploading-lane-dealers](uploading-lane-dealers.md) | Lane-mask dealers were replaced because they were uploading |
 | [valid-files-need-an-option](valid-files-need-an-option.md) | Some valid files that 0.3.0 read need an option (open) |
 | [valid-files-refused](valid-files-refused.md) | Files in documented forms were refused |
 | [version1-backup](version1-backup.md) | A backup of 0.1.0 revived a corrected input at the upgrade |
@@ -356,5 +374,7 @@
 | [webhook-retry-exits](webhook-retry-exits.md) | A retry of the webhook task ended the process |
 | [weight-rate-multiplied](weight-rate-multiplied.md) | A rate per weight, pallet or hour was multiplied by miles |
 | [weighted-influence-after-volume-fall](weighted-influence-after-volume-fall.md) | One member exceeded the influence on a weighted mean |
+| [withheld-lane-drops-budget](withheld-lane-drops-budget.md) | One member dropped a budget by getting a lane withheld |
+| [withheld-lane-steers-budget](withheld-lane-steers-budget.md) | One member steers a budget through a lane that cancels (open) |
 | [withheld-prices-after-outage](withheld-prices-after-outage.md) | Prices could be withheld although no solver had failed |
 | [wrong-distance](wrong-distance.md) | A rate was multiplied by the wrong distance, or added to an amount |
