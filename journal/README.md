@@ -184,3 +184,4 @@ A superseded entry names its replacement in its first line.
 | [sharded-cheaters](sharded-cheaters.md) | Each strategy against the sharded engine, its defense and its delay; what `observations` may name | |
 | [bug-hunt-after-0.5.0](bug-hunt-after-0.5.0.md) | Models tested 0.5.0 and its first fixes: 22 new faults, and a gap in every group of fixes | |
 | [second-reading-after-0.5.0](second-reading-after-0.5.0.md) | Model-made verdicts on whether the changed tests are as strict | |
+| [speed-review-after-0.5.0](speed-review-after-0.5.0.md) | A model attacked the later speed changes: an organizer could block announcements, but no wrong sum | |

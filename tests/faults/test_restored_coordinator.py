@@ -30,7 +30,7 @@ def test_restarted_coordinator_is_not_named_in_observations(is_disk_lost):
     assert [item for key in session_ids for item in network.get_status(0, key).observations] == []
 
 
-def list_observations_after_a_lost_disk(is_view_witnessed, delays_seconds):
+def list_observations_after_a_lost_disk(is_view_witnessed, delays_seconds, is_cancelled):
     """Close a session before each of `delays_seconds`, and then empty the coordinator's disk."""
     network = CheckedNetwork(12, seed=1)
     simulation, session_ids = network.simulation, [network.open_session(), network.open_session()]
@@ -40,6 +40,9 @@ def list_observations_after_a_lost_disk(is_view_witnessed, delays_seconds):
     for session_id, delay_seconds in zip(session_ids, delays_seconds, strict=True):
         network.close_session(session_id)
         simulation.run_for(delay_seconds)
+    if is_cancelled:
+        network.client.cancel_session(session_ids[1])
+        simulation.run_for(0.1)
     network.replace_disk(leader, {})
     allow_records()
     simulation.run_for(2)
@@ -51,6 +54,6 @@ def list_observations_after_a_lost_disk(is_view_witnessed, delays_seconds):
 
 @parametrize_trigger("is_view_witnessed", True, False, "a proposal from a checked disk awaits no witness")
 def test_coordinator_that_loses_its_disk_before_its_view_is_witnessed_is_not_named(is_view_witnessed):
-    """The delays decide whether the second proposal differs from the first."""
-    for delays_seconds in product((0.1, 0.3), (0.05, 0.3)):
-        assert not list_observations_after_a_lost_disk(is_view_witnessed, delays_seconds)
+    """The delays, or a cancellation, make the second proposal differ from the first."""
+    for *delays_seconds, is_cancelled in product((0.1, 0.3), (0.05, 0.3), (False, True)):
+        assert not list_observations_after_a_lost_disk(is_view_witnessed, delays_seconds, is_cancelled)
