@@ -28,6 +28,7 @@ def count_completed_inputs(sessions):
 
 
 def test_series_beyond_the_capacity_for_lone_entries_is_batched_and_loses_no_input():
+    """Seeds 1 to 8 need 88 to 103 attempts for the 180 inputs. Without pacing, 1 to 4 need 146 to 161."""
     network, series = start_series(create_slow_processors(0.03), lane_count=4)
     sessions = series.offer_sessions(0.33, 60)
     series.wait_for_outcomes(RECOVERY_SECONDS)

@@ -4,8 +4,9 @@ import pytest
 
 from peermean.protocol.chain.admission import OpenSessions
 from peermean.protocol.chain.inputs import BACKLOG_SECONDS
+from peermean.protocol.core.frames import encode
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
-from peermean.protocol.entry.frames import Certify, MaskRequest
+from peermean.protocol.entry.frames import Certify, MaskRequest, Register
 from peermean.testing.input_call import start_input_call
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -32,6 +33,20 @@ def stall_entries(simulation, members, duration_seconds):
 
     for member in members:
         alter_frames(simulation.nodes[member].engine.chain.pipeline.entry, drop_early_frame)
+
+
+def start_backlog(simulation):
+    """Return each member's call to a further session. Its entry is certified, but never registered."""
+    session = FreightSession(simulation, 1, submitters=())
+    simulation.run_for(2)
+
+    def drop_registration(peer, frame):
+        is_dropped = isinstance(frame, Register) and bytes.fromhex(session.id) in encode(frame)
+        return None if is_dropped else frame
+
+    for node in simulation.nodes:
+        alter_frames(node.engine.chain.pipeline.entry, drop_registration)
+    return [submit_input(session, member) for member in EVERYONE]
 
 
 def measure_close(session):
@@ -96,3 +111,36 @@ def test_requests_to_a_session_beyond_its_organizers_capacity_delay_no_close(mon
     assert seconds < 1.5
     assert counted == EVERYONE
     assert not any(call.has_ended for call in calls)
+
+
+@pytest.mark.parametrize(("lag_factor", "is_counted"), [(0.5, True), (3, False)])
+def test_close_awaits_an_entry_only_if_it_is_about_as_slow_as_the_others(lag_factor, is_counted):
+    """`late_member` shares nothing until `lag_factor` times the others' stall after their entries."""
+    simulation, late_member, stall_seconds = Simulation(MEMBER_COUNT, seed=1), 5, BACKLOG_SECONDS + 1
+    other_members = [member for member in EVERYONE if member != late_member]
+    session = FreightSession(simulation, submitters=())
+    start_backlog(simulation)
+    simulation.run_for(1)
+    stall_entries(simulation, other_members, stall_seconds)
+    late_stall_seconds = (1 + lag_factor) * stall_seconds
+    stall_entries(simulation, [late_member], late_stall_seconds)
+    calls = [submit_input(session, member) for member in EVERYONE]
+    simulation.wait_for_acknowledgement(*(calls[member] for member in other_members))
+    assert not calls[late_member].has_ended
+    counted, _ = measure_close(session)
+    assert counted == (EVERYONE if is_counted else other_members)
+    assert calls[late_member].is_acknowledged == is_counted
+
+
+def test_close_ends_the_pacing_of_lane_masks_during_a_backlog():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    entries = [node.engine.chain.pipeline.entry for node in simulation.nodes]
+    calls = start_backlog(simulation)
+    simulation.run_for(BACKLOG_SECONDS + 1)
+    session = FreightSession(simulation)
+    simulation.run_for(2)
+    assert all(bytes.fromhex(session.id) in entry.lane_masks.find_incomplete_sessions() for entry in entries)
+    counted, seconds = measure_close(session)
+    assert not any(call.has_ended for call in calls)
+    assert counted == EVERYONE
+    assert seconds < 2
