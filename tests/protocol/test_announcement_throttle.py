@@ -1,14 +1,21 @@
 """An organizer is slowed only from an overload on, and then recovers its rate."""
 
 from contextlib import nullcontext, suppress
+from functools import partial
 
 import pytest
 
 from peermean.errors import UnavailableError
 from peermean.protocol.chain.admitted_sessions import MAX_OVERDUE_COUNT, OVERDUE_SECONDS
-from peermean.protocol.chain.announcement_throttle import HISTORY_SECONDS, AnnouncementThrottle
+from peermean.protocol.chain.announcement_throttle import (
+    HISTORY_SECONDS,
+    MAX_INTERVAL_SECONDS,
+    AnnouncementThrottle,
+)
+from peermean.protocol.chain.inputs import InputRequests
 from peermean.protocol.chain.pipeline import Pipeline
 from peermean.testing.checked_network import CheckedNetwork
+from peermean.testing.freight import generate_market
 
 
 def count_accepted(throttle, start_seconds, duration_seconds):
@@ -66,3 +73,23 @@ def test_only_own_sessions_that_are_overdue_after_their_grace_period_refuse_an_a
 
 def test_throttle_ends_without_further_refusals():
     assert count_accepted(create_throttle_after_overload(), HISTORY_SECONDS, 30) == 300
+
+
+def test_refused_announcement_stores_nothing_and_repeats_are_idempotent(monkeypatch):
+    network = CheckedNetwork(9, seed=1)
+    market = generate_market(9, 4, 1, dense=True)
+    announce_period = partial(network.announce_session, market=market)
+    first_id = announce_period("first")
+    with monkeypatch.context() as patch:
+        patch.setattr(InputRequests, "is_overloaded", True)
+        with pytest.raises(UnavailableError, match=r"overloaded.*not announced"):
+            announce_period("second")
+        assert announce_period("first") == first_id
+    assert len(network.get_engine(0).owner.list_sessions()) == 1
+    network.simulation.run_for(MAX_INTERVAL_SECONDS)
+    second_id = announce_period("second")
+    assert announce_period("second") == second_id
+    assert len(network.get_engine(0).owner.list_sessions()) == 2
+    network.commit_inputs(second_id, network.members)
+    network.close_session(second_id)
+    assert network.wait_for_result(second_id) == list(network.members)

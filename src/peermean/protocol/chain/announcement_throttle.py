@@ -34,5 +34,7 @@ class AnnouncementThrottle:
         is_throttled = now_seconds < self._refused_at_seconds + HISTORY_SECONDS
         if times and (is_overloaded or (is_throttled and is_early)):
             self._refused_at_seconds = now_seconds
-            raise UnavailableError("the members are overloaded with earlier sessions; retry")
+            raise UnavailableError(
+                "the members are overloaded with earlier sessions, so this one was not announced; retry"
+            )
         times.append(now_seconds)
