@@ -1,0 +1,34 @@
+"""A member that alone was slow paces its next entry, and no holder waits for that at a manual close."""
+
+import pytest
+
+from peermean.protocol.entry.load import MAX_PACING_SECONDS
+from peermean.testing.checked_network import CheckedNetwork
+from tests.open_bugs.support import MEMBER, MEMBER_COUNT, expect_failure, pause_member
+
+
+@pytest.mark.parametrize(
+    ("pause_seconds", "grace_seconds"),
+    [
+        (0, 0),
+        (1.5, 5),
+        pytest.param(1.5, 0, marks=expect_failure("the paced entry begins after the holders have frozen")),
+    ],
+)
+def test_submission_of_an_idle_member_counts_seconds_before_a_manual_close(pause_seconds, grace_seconds):
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    simulation = network.simulation
+    simulation.run_for(10)
+    first_id = network.announce_session(topic="first")
+    simulation.run_for(2)
+    first_call = network.submit_input(MEMBER, first_id)
+    simulation.run_for(0.01)
+    pause_member(simulation, MEMBER, pause_seconds)
+    other_members = [member for member in network.members if member != MEMBER]
+    second_id = network.open_session(other_members, topic="second", grace_seconds=grace_seconds)
+    network.wait_for_acknowledgement(first_call)
+    network.wait_until_known(second_id, [MEMBER])
+    network.submit_input(MEMBER, second_id)
+    simulation.run_for(MAX_PACING_SECONDS / 3)
+    network.close_session(second_id)
+    assert MEMBER in network.wait_for_result(second_id)
