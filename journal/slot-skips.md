@@ -59,6 +59,7 @@ It holds for a session (314,018 states) and for an amendment (755), and each of 
 - A period whose result only absent members have can run again until one returns (K13). The restored members have the same state whether or not it has run, and a period is free text, so no date identifies it.
   A rule that protects it must therefore delay every new session until all members have started. Even that fails if all were restored, because people have seen the result. `tests/open_bugs/test_restores.py` has the case.
 - A cheater that replays a slot's whole consensus to restored members, before they have a certificate, can end their notices.
+- If no honest disk keeps a manifest, a cheater can [hold a result certificate](bugs/forgotten-result-certificate.md) for a session that the others refuse.
 - File copies carry no mark, so their joint restore is still a restart.
 - A session whose manifest is decided is outside the gap. Lost disks can stall its opening or its prices for good, and a restored quorum agrees on those prices again.
 - A fork that 0.5.0 has already made, with two sessions under one sequence number, is not merged.

@@ -94,6 +94,7 @@ class StatusBuilder:
             or record.session_id in self._chain.migration.unshared_ids
             or (inputs.is_input_unknown(record) and not self._follows_register(record))
             or self._lifecycle.repair.is_input_unchecked(record)
+            or self._may_have_forgotten_admission(record)
             or not (self._is_ready() or inputs.has_certified_version(record.session_id))
         ):
             return "pending"
@@ -126,6 +127,8 @@ class StatusBuilder:
                 _list_awaited_names(services, endpoints, bool(reason)),
             )
             status = "delayed" if reason else "running"
+        elif self._awaits_recovery(record):
+            status, reason, phase = "delayed", RECOVERY_MESSAGE, "queued"
         else:
             status, phase = "open", "submission"
             state = chain.sessions.states.get(record.session_id)
@@ -147,6 +150,23 @@ class StatusBuilder:
             age_seconds=age_seconds,
             awaited_members=awaited_names,
             early_submitter=record.early_submitter,
+        )
+
+    def _awaits_recovery(self, record: SessionRecord) -> bool:
+        """Return whether a slot has yet to confirm the gap, or to refuse the session as lost."""
+        chain, session_id = self._chain, record.session_id
+        if chain.succession.unconfirmed_gap:
+            return True
+        if state := chain.sessions.states.get(session_id):
+            return chain.abstentions.is_session_lost(session_id, state.admission.slot_number)
+        gap = chain.succession.gap
+        return bool(gap and session_id in gap.unadmitted_ids and session_id not in chain.barrier.distances)
+
+    def _may_have_forgotten_admission(self, record: SessionRecord) -> bool:
+        """Return whether a skipped slot may have admitted the session, and counted this member's input."""
+        chain = self._chain
+        return record.session_id not in chain.sessions.states and (
+            chain.is_recovering or chain.succession.unconfirmed_gap is not None
         )
 
     def _annotate_input(self, record: SessionRecord, status: SessionStatus) -> SessionStatus:
