@@ -50,9 +50,11 @@ The released tests outside `tests/statistics/` are as strict as before, with one
 - `test_overloaded_close.py` replaces `has_recent_share` with a constant, so it does not test when entries count as late.
 - An unreleased test's limit rose with 9b28de52: `test_overload_series.py` allows 2/3 instead of 1/2 of an attempt per input.
 
+Another model then closed both gaps with three cases that close sessions, and confirmed the limit: eight seeds need 88 to 103 of the 120 attempts, and 146 to 161 without pacing.
+
 ## Not tried
 
 - Sums of votes and the pauses between admissions start at 256 members, and ran on no node process here. A member of a branch can vote for invented digests, and so use up its relay's pairings or displace its early sums. That should cost only a poll.
-- A member that alone paces its entry may get 409 from an early manual close, because the other holders have no backlog.
+- A member that alone paces its entry may get 409 from an early manual close. That was [confirmed later](bugs/paced-submission.md).
 - `create_session` and the commands do not retry the throttle's 503. Schedules, profit passes and repeated announcements do, according to their code.
 - A full disk or a backup during a compaction, and a proposer with false `reporter_bits`.

@@ -1,4 +1,4 @@
-"""A member that alone was slow paces its next entry, and no holder waits for that at a manual close."""
+"""A member that alone was slow twice paces its next entry, and no holder waits for that at a manual close."""
 
 import pytest
 
@@ -8,22 +8,26 @@ from tests.open_bugs.support import MEMBER, MEMBER_COUNT, expect_failure, pause_
 
 
 @pytest.mark.parametrize(
-    ("pause_seconds", "grace_seconds"),
+    ("pause_count", "grace_seconds"),
     [
         (0, 0),
-        (1.5, 5),
-        pytest.param(1.5, 0, marks=expect_failure("the paced entry begins after the holders have frozen")),
+        (1, 0),
+        (2, 5),
+        pytest.param(2, 0, marks=expect_failure("the paced entry begins after the holders have frozen")),
     ],
 )
-def test_submission_of_an_idle_member_counts_seconds_before_a_manual_close(pause_seconds, grace_seconds):
+def test_submission_of_an_idle_member_counts_seconds_before_a_manual_close(pause_count, grace_seconds):
     network = CheckedNetwork(MEMBER_COUNT, seed=1)
     simulation = network.simulation
     simulation.run_for(10)
-    first_id = network.announce_session(topic="first")
+    session_ids = [network.announce_session(topic=topic) for topic in ("earlier", "first")]
     simulation.run_for(2)
-    first_call = network.submit_input(MEMBER, first_id)
-    simulation.run_for(0.01)
-    pause_member(simulation, MEMBER, pause_seconds)
+    for session_id, is_paused in zip(session_ids, (pause_count == 2, pause_count > 0), strict=True):
+        first_call = network.submit_input(MEMBER, session_id)
+        simulation.run_for(0.01)
+        pause_member(simulation, MEMBER, 1.5 * is_paused)
+        if session_id != session_ids[-1]:
+            network.wait_for_acknowledgement(first_call)
     other_members = [member for member in network.members if member != MEMBER]
     second_id = network.open_session(other_members, topic="second", grace_seconds=grace_seconds)
     network.wait_for_acknowledgement(first_call)

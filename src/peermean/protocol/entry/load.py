@@ -54,6 +54,8 @@ class EntryLoad:
         self._started_at_seconds = self._ended_at_seconds = -math.inf
         """Of this member's latest entry, up to its certificate."""
         self._session_count = 0
+        self._was_slow = False
+        """Whether the entry before that one was recent, and had waited in queues."""
         self._has_overlap = self._had_overlap = False
         """Whether a session was admitted while a call was live: since that entry, and before its end."""
 
@@ -68,11 +70,12 @@ class EntryLoad:
 
     @property
     def is_pausing(self) -> bool:
-        """Whether the latest entry was slow, and further requests are likely.
+        """Whether the latest two entries were slow, and further requests are likely.
 
+        One slow entry may show only a pause of this member, for which no holder would delay a close.
         An organizer that awaits the acknowledgements before its next session gives nothing to wait for.
         """
-        is_series = self._has_overlap or self._had_overlap
+        is_series = self._was_slow and (self._has_overlap or self._had_overlap)
         if not is_series or self._admitted_at_seconds <= self._started_at_seconds:
             return False
         pause_seconds = min(PAUSE_FACTOR * self.queue_seconds, MAX_PACING_SECONDS)
@@ -94,6 +97,7 @@ class EntryLoad:
         self._sessions.pop(session_id, None)
 
     def record_entry(self, started_at_seconds: float, session_count: int) -> None:
+        self._was_slow = self.queue_seconds > 0
         self._started_at_seconds, self._ended_at_seconds = started_at_seconds, self._get_seconds()
         self._session_count = session_count
         self._has_overlap, self._had_overlap = False, self._has_overlap
