@@ -57,3 +57,27 @@ This part is model-made too, by another model that wrote none of the changes. It
 With them, the fault runs' checks of figures passed 2,139 sessions of 9 to 40 members with up to two liars, whose vectors were added directly.
 A load test's own checker expected the plain mean of the contributions wherever all are within the reported band. That no longer holds on a grid: with 8 carriers, 80% of such first means differ, by up to 9%, and `outside_count` and `limits` do not show it.
 The mean follows the documented trim and stays within `liar_bound`. `test_estimate_quality.py` has the expected failure for the report.
+
+## The tests of the summation, the holders and the runtime
+
+This part is model-made too, by a third model that wrote none of these changes. It read the differences, and did not rerun the released versions of the tests.
+
+| Test | Verdict |
+|---|---|
+| Groups that are absent at the freeze | Same time limit, and no failed group. But its harness now supplies the reporters, and no test checked that the snapshot certificates do. `engine/test_reporters.py` is new for that |
+| A quarter fails at each step | As strict. `UNMASKED` has the seed of a step that is no longer sent without a fault, and the other steps keep theirs |
+| Crossing and lost polls | Same assertions. The test now selects the polled peers, since the product no longer polls at the freeze |
+| A subscription before the manifest | Same assertions, for a member that has not reported. Only such a member still acknowledges |
+| A shifted sum | As strict: adding to the unmasked value equals subtracting from its mask |
+| The sharing's vectors | Equal, except for an empty trailing field in two of them and one new digest |
+| Fraud, privacy, soundness, merged circuits, fingerprints, running sums and the misdirecting dealer | New signatures, with the same assertions. These privacy tests deal too few sessions for a Merkle root |
+| Three tests of the scheduler, and the damaged figures | Same assertions. Their patches follow the new constants and `is_inline` |
+| Webhooks to `localhost` | Stricter, because the resolver runs. `test_organizing.py` keeps an IP address |
+| The expected failures for name lookups, history requests and the full volume | Their replacements are stricter, stricter and equal |
+
+## The pauses of admissions and joint closes
+
+The same model read whether one organizer or member can prolong either wait. It found no way, and ran no attack.
+
+- **Admissions.** Only a decision starts a pause, of at most 8 round trips, and a coordinator pauses once per slot. Announcements do not restart it. Admitted sessions lead the agenda, so a flood cannot displace the manifest that ends a pause, and organizers take turns. One organizer with a stream of announcements can make every other admission wait for a pause.
+- **Joint closes.** Each freeze can extend the gap, but not beyond 5 round trips after the first held session, or 0.5 s after the previous batch of a series. All held sessions leave together, so the batches that they await only age, and stop counting after 24 round trips.
