@@ -32,12 +32,12 @@ A model read both packages for every queue, table and resend, after repeated off
 | `fragments` | One frame of 30 MiB per peer, 120 MiB in all | The oldest is reported as lost |
 | `tunnel` | Per peer 31 MiB or 30 s, and 4 MiB to a light member; quotas at the relay | A window of 1 MiB per timeout, which allows for its upload and grows eightfold |
 | `relay` | 2,048 frames of 4 KiB for 8 round trips; 500 frames or 1 MiB a second per hop | Once per failed hop, within 8 hops |
-| `gossip` | Digests per peer and instance, by quota | Each offerer is asked once, and each requester served once |
+| `gossip` | Digests per peer and instance, by a quota that is [renewed](bugs/long-outages.md) at most every 120 s | Each offerer is asked once, and each requester served once |
 | `collector`, `vote_combiner` | Early votes and sums per sender; 64 batches | One poll per member and tally |
-| `outbox` | The frames of one instance | All of a peer's, once per link loss or `Resend` |
+| `outbox` | The frames of one instance's [**latest 16 to 32 views**](bugs/long-outages.md) | All of a peer's, once per link loss or `Resend` |
+| `instance/router` | 64 MiB per peer. Above **512 MiB** for all, 512 KiB and one frame per peer | A `Resend` once the peer is below half of its quota |
 
 ## Bounded only loosely
 
-- An `outbox` grows with the views of its slot, so with the length of an outage.
-- A `tunnel` between full members allows for its own upload, but not for that of others on the same uplink. Its resends then join a queue, for at most 30 s.
-- `instance/router` queues up to 64 MiB per peer, with no limit for all together. The peers' rates and the jobs' share of the time are its only bound.
+- A `tunnel` between full members allows for its own upload, but not for that of others on the same uplink. Its resends then join a queue, for at most 30 s. Beside 14 other uploads on 20 Mbit/s, a frame of 1 MiB cost 2.9 MB (`tests/open_bugs/test_shared_uplinks.py`). The tunnel would need the size of the node's send queues.
+- A neighbor that keeps offering digests which it never serves adds a retained `GossipRequest` per offer and round trip, until its slot ends or 32 views have passed. This was read, not provoked.

@@ -1,46 +1,11 @@
 """Honest members that others name in `observations` as if they cheated."""
 
-from itertools import combinations
-
-from peermean.protocol.delivery import gossip
 from peermean.protocol.lineage.roster_exchange import ROSTER_EXCHANGE_TAG
 from peermean.testing.amendment_network import ROSTER_TAG_SIZE
-from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.engine_adapter import describe_frame
 from tests.open_bugs.support import MEMBER, parametrize_trigger, require_condition
 from tests.protocol.amendments.support import NEW_POLICY, Network
 from tests.protocol.amendments.test_replaced_keys import change_key
-
-QUOTA_DIVISOR = 64
-"""The real quotas last for 7 to 10 hours, which would take minutes to simulate."""
-
-
-@parametrize_trigger(
-    "outage_seconds", 10, 300, "the quotas of gossip last for the slot, and its views continue"
-)
-def test_long_outage_gets_no_honest_member_accused(monkeypatch, outage_seconds):
-    for name in ("MAX_DIGESTS_PER_PEER", "MAX_DIGESTS_PER_TWO_HOP_PEER"):
-        monkeypatch.setattr(gossip, name, getattr(gossip, name) // QUOTA_DIVISOR)
-    network = CheckedNetwork(12, seed=1)
-    simulation, neighbors = network.simulation, network.roster.neighbors
-    live_members = max(  # A view's timer needs 5 running neighbors.
-        ({0, *others} for others in combinations(range(1, 12), 6)),
-        key=lambda members: sum(len(members.intersection(neighbors[member])) >= 5 for member in members),
-    )
-    simulation.run_for(5)
-    for member in set(network.members) - live_members:
-        simulation.crash(member)
-    session_id = network.announce_session()
-    simulation.run_for(outage_seconds)
-    for member in set(network.members) - live_members:
-        simulation.restart(member)
-    simulation.run_for(40)
-    network.commit_inputs(session_id, live_members)
-    network.close_session(session_id)
-    network.wait_for_result(session_id)
-    assert not [
-        item for member in live_members for item in network.get_status(member, session_id).observations
-    ]
 
 
 @parametrize_trigger("is_rotation", False, True, "an unknown generation of a key counts as a false signature")

@@ -25,6 +25,9 @@ class HarnessContext:
     def broadcast(self, message, origin):
         self.multicast(self.neighbors, message)
 
+    def start_generation(self):
+        pass
+
     def is_suspected(self, peer):
         return self.is_down(peer)
 

@@ -28,6 +28,8 @@ from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, VIEW_ROUND_TRIPS
 
 MAX_EXEMPTING_PROPOSALS = 2
 """Members can disagree on `Agenda.exempt_ids`. After this many failed proposals, a slot may omit them."""
+MAX_COUNTED_PROPOSALS = 32
+"""This many halvings reduce any agenda to one session."""
 PROPOSAL_TIMEOUT_SHARE = 0.3
 """A view's timer runs only on members that could propose, so the coordinator has nothing to collect."""
 SLOW_VIEW_ROUND_TRIPS = VIEW_ROUND_TRIPS // 4
@@ -154,7 +156,8 @@ class AgendaAgreement(Subject[SlotValue]):
 
     def validate_value(self, value: SlotValue, view: int, leader: int, on_valid: Callback) -> None:
         self._begin_view()
-        self.proposed_views.add(view)
+        if len(self.proposed_views) < MAX_COUNTED_PROPOSALS:
+            self.proposed_views.add(view)
         self._proposal_seconds = self.context.get_monotonic_seconds()
         self._validate_agenda(value, leader, on_valid)
         # Adding them starts the holders' repair, which must not delay the vote.

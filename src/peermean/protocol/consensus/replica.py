@@ -28,9 +28,16 @@ from peermean.protocol.consensus.proposer import Proposer
 from peermean.protocol.consensus.subject import Subject, Value
 from peermean.protocol.consensus.views import MAX_VIEW, VIEW_WINDOW, ViewClock
 from peermean.protocol.consensus.voter import Voter
+from peermean.protocol.core.frames import encode
 from peermean.protocol.core.quorum import verify_quorum
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS
+from peermean.protocol.delivery.fragments import MAX_LINK_FRAGMENT_BYTES
+
+GENERATION_VIEW_COUNT = 2 * VIEW_WINDOW
+"""After this many further views, a message is obsolete unless it concerns the best certificate."""
+MAX_PROPOSAL_BYTES = MAX_LINK_FRAGMENT_BYTES
+"""Of the value and the justification. A proposal can arrive in fragments, but is forwarded as one frame."""
 
 
 class Consensus(Step, Generic[Value]):
@@ -53,6 +60,7 @@ class Consensus(Step, Generic[Value]):
         self.accepted_view = -1
         """The latest view whose proposal this member has found valid, or whose certificate it has."""
         self._is_started = self._reserves_views = False
+        self._generation_view = 0
         self._proposals: dict[int, Proposal] = {}
         self._disputed_views: set[int] = set()
         self._values: dict[bytes, tuple[bytes, Value]] = {}
@@ -112,6 +120,8 @@ class Consensus(Step, Generic[Value]):
         self.get_handlers()[type(message)](self.context.own_index, message)
 
     def _handle_view(self, view: int) -> None:
+        if view >= self._generation_view + GENERATION_VIEW_COUNT:
+            self._start_generation(view)
         self._proposals = {key: proposal for key, proposal in self._proposals.items() if key >= view - 1}
         retained = {proposal.value for proposal in self._proposals.values()}
         self._values = {digest: pair for digest, pair in self._values.items() if pair[0] in retained}
@@ -124,6 +134,17 @@ class Consensus(Step, Generic[Value]):
         elif self.clock.get_leader(view - 1) != self.context.own_index:
             self.proposer.collector.cancel()
         self.context.call_soon(partial(self._consider_proposal, view))
+
+    def _start_generation(self, view: int) -> None:
+        """Bound the retained messages, since the views continue for as long as a quorum is missing."""
+        self._generation_view = view
+        self.context.start_generation()
+        self._disputed_views = {key for key in self._disputed_views if key >= view - 1}
+        self._served_ranks.clear()
+        if self.voter.lock is not None:
+            self._broadcast_certificate(self.voter.lock.certificate)
+        if self._pending_certificate is not None:
+            self._request_value(self._pending_certificate.rank, self.context.neighbors)
 
     def _decode_value(self, value_digest: bytes, data: bytes) -> Value:
         known = self._values.get(value_digest)
@@ -159,13 +180,16 @@ class Consensus(Step, Generic[Value]):
                 self._adopt_certificate(CertifiedValue(pending, proposal.value))
 
     def _accept_proposal(self, proposal: Proposal, value_digest: bytes) -> None:
+        justification = proposal.justification
+        size = len(proposal.value) + (0 if justification is None else len(encode(justification)))
+        if size > MAX_PROPOSAL_BYTES:
+            raise ProtocolViolationError(f"the proposal has {size} bytes, more than {MAX_PROPOSAL_BYTES}")
         value = self._decode_value(value_digest, proposal.value)
         if proposal.view in self._proposals:
             # Forwarded once, so that the leader's neighbors see both and skip the view.
             self._disputed_views.add(proposal.view)
             self.context.broadcast(proposal, self.clock.get_leader(proposal.view))
             raise ProtocolViolationError("two proposals in one view")
-        justification = proposal.justification
         if justification is not None:
             if justification.view >= proposal.view or justification.value_digest != value_digest:
                 raise ProtocolViolationError("the justification is for another value or a later view")
@@ -281,9 +305,12 @@ class Consensus(Step, Generic[Value]):
         self._serve_value_requests()
         self._act_on_lock(candidate)
 
+    def _broadcast_certificate(self, certificate: Certificate) -> None:
+        self.context.broadcast(certificate, self.clock.get_leader(certificate.view + certificate.is_backup))
+
     def _act_on_lock(self, lock: CertifiedValue) -> None:
         certificate = lock.certificate
-        self.context.broadcast(certificate, self.clock.get_leader(certificate.view + certificate.is_backup))
+        self._broadcast_certificate(certificate)
         if not self._is_started:
             return
         if certificate.phase is Phase.COMMIT:

@@ -63,6 +63,9 @@ class Context(Protocol):
         own handler is not invoked. A handler's `sender` is the last hop, so the message authenticates itself.
         """
 
+    def start_generation(self) -> None:
+        """Stop resending the messages and polls from before the previous call. Repeat any that are needed."""
+
     def is_down(self, peer: int) -> bool:
         """Return whether `peer` has stopped answering probes. Asking probes a silent peer once.
 

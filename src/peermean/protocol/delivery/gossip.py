@@ -10,6 +10,7 @@ deferrable, except that of each member's *backup parent*, its second nearest nei
 
 from collections import Counter, defaultdict
 from functools import partial
+from itertools import islice
 
 from blake3 import blake3
 
@@ -23,7 +24,7 @@ from peermean.protocol.core.frames import (
 )
 from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.step import Context, ProtocolViolationError
-from peermean.protocol.core.timeouts import SOURCE_ROUND_TRIPS
+from peermean.protocol.core.timeouts import OUTAGE_SECONDS, SOURCE_ROUND_TRIPS
 from peermean.protocol.delivery.broadcast_tree import list_children, sort_parents
 from peermean.protocol.delivery.compression import compress_message
 from peermean.protocol.delivery.outbox import Outbox
@@ -35,6 +36,8 @@ MAX_SHORTCUT_BYTES = 2**20
 """Sending more than this to the grandchildren together takes longer than the hop that it saves."""
 MAX_DIGESTS_PER_PEER = 8192
 MAX_DIGESTS_PER_TWO_HOP_PEER = 256
+MIN_QUOTA_SECONDS = OUTAGE_SECONDS
+"""An exhausted quota of at least this age is renewed, because views continue for as long as an outage."""
 
 
 class Broadcaster:
@@ -49,6 +52,9 @@ class Broadcaster:
         self._missing: dict[bytes, tuple[int, list[int]]] = {}
         """Per offered digest: the peer that is expected to send it, and the other peers that offered it."""
         self._digest_counts: Counter[int] = Counter()
+        self._renewed_at_seconds = context.get_monotonic_seconds()
+        self._old_frame_count = 0
+        """The length of the prefix of `_forwarded_frames` that precedes the current generation."""
 
     def broadcast(self, message: object, origin: int) -> None:
         message = compress_message(message)
@@ -126,12 +132,33 @@ class Broadcaster:
             if self._context.is_suspected(expected_sender):
                 self._request_message(digest)
 
+    def start_generation(self) -> None:
+        """Forget the messages that `Outbox.start_generation` discards, so that `broadcast` can repeat one."""
+        for digest in list(islice(self._forwarded_frames, self._old_frame_count)):
+            del self._forwarded_frames[digest]
+            self._holders.pop(digest, None)
+            self._seen_digests.discard(digest)
+            self._digests_served_to_children.discard(digest)
+        self._old_frame_count = len(self._forwarded_frames)
+        self._served_requests = {key for key in self._served_requests if key[1] in self._forwarded_frames}
+
     def _record_holder(self, peer: int, digest: bytes) -> None:
         if digest not in self._holders:
-            if self._digest_counts[peer] >= self._get_quota(peer):
-                raise ProtocolViolationError("gossip from beyond two hops or past the quota")
+            if self._digest_counts[peer] >= (quota := self._get_quota(peer)):
+                now_seconds = self._context.get_monotonic_seconds()
+                if not quota or now_seconds < self._renewed_at_seconds + MIN_QUOTA_SECONDS:
+                    raise ProtocolViolationError("gossip from beyond two hops or past the quota")
+                self._renew_quotas(now_seconds)
             self._digest_counts[peer] += 1
         self._holders[digest].add(peer)
+
+    def _renew_quotas(self, now_seconds: float) -> None:
+        """Forget the digests that the quotas bound. Handlers are idempotent, so a repeat does no harm."""
+        self._renewed_at_seconds = now_seconds
+        self._digest_counts.clear()
+        self._holders.clear()
+        self._digests_served_to_children.clear()
+        self._seen_digests = set(self._forwarded_frames)
 
     def _get_quota(self, peer: int) -> int:
         context = self._context

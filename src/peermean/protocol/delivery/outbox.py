@@ -1,4 +1,7 @@
-"""At-least-once delivery: an instance's frames are kept until it ends, and resent after a link loss."""
+"""At-least-once delivery: an instance's frames are kept until it ends, and resent after a link loss.
+
+An instance whose views continue without a decision calls `start_generation`, and keeps only two generations.
+"""
 
 from typing import SupportsBytes
 
@@ -17,6 +20,8 @@ class Outbox:
         self._failure_detector = failure_detector
         self._retained: list[tuple[SupportsBytes, tuple[int, ...]]] = []
         """Each frame with its recipients."""
+        self._old_frame_count = 0
+        """The length of the prefix of `_retained` that precedes the current generation."""
         self._unsent: dict[int, list[SupportsBytes]] = {}
 
     def send(self, peer: int, frame: SupportsBytes) -> None:
@@ -54,6 +59,17 @@ class Outbox:
         """Mark every frame for `peer` as unsent."""
         if frames := [frame for frame, peers in self._retained if peer in peers]:
             self._unsent[peer] = frames
+
+    def start_generation(self) -> None:
+        """Discard the frames from before the previous call, also the unsent ones."""
+        del self._retained[: self._old_frame_count]
+        self._old_frame_count = len(self._retained)
+        retained_ids = {id(frame) for frame, _ in self._retained}
+        self._unsent = {
+            peer: remaining_frames
+            for peer, frames in self._unsent.items()
+            if (remaining_frames := [frame for frame in frames if id(frame) in retained_ids])
+        }
 
     def list_waiting_peers(self) -> list[int]:
         return list(self._unsent)

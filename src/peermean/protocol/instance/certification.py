@@ -1,7 +1,8 @@
 """Collects a quorum's votes for the results, so that each can be verified without the other sessions.
 
 The manifest determines the results, so honest members sign the same digests and collectors need no agreement.
-A member votes to three collectors at once, and to one more after each timeout.
+A member votes to three collectors at once, and to one more after each timeout, until every member has its
+vote. From then on the collectors' polls and the outboxes deliver the votes of members that return.
 
 A slot certifies its refusals and its opened sums separately, under one consensus ID. A peer can replay
 either certificate to the other step, so only the one with this member's digests ends the step.
@@ -48,8 +49,7 @@ class Certification(Step):
     def start(self, digests: tuple[bytes, ...], first_collector: int) -> None:
         """Vote for `digests`. `first_collector` also selects the order of the other collectors."""
         self._digests = digests
-        collectors = itertools.cycle(self._iterate_collectors(first_collector))
-        self._send_votes(digests, collectors, INITIAL_COLLECTOR_COUNT)
+        self._send_votes(digests, self._iterate_collectors(first_collector), INITIAL_COLLECTOR_COUNT)
 
     def _iterate_collectors(self, first_collector: int) -> Iterator[int]:
         context = self.context
@@ -60,11 +60,10 @@ class Certification(Step):
                 yield leader
 
     def _send_votes(self, digests: tuple[bytes, ...], collectors: Iterator[int], count: int) -> None:
-        if self.certificate is not None:
+        if self.certificate is not None or not (recipients := list(itertools.islice(collectors, count))):
             return
         context = self.context
         statement = compute_result_statement(context.roster, context.consensus_id, digests)
-        recipients = list(itertools.islice(collectors, count))
         if context.own_index in recipients:
             self.collector.collect_votes(statement, partial(self._announce_certificate, digests))
         send_vote(context, recipients, RESULT_ROLE, statement)

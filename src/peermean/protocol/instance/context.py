@@ -10,6 +10,7 @@ from peermean.protocol.core.job_guard import SLOT_KIND, Scope
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_rotation_seed
 from peermean.protocol.core.step import Callback, Message
+from peermean.protocol.delivery.collector import MAX_EARLY_VOTES
 from peermean.protocol.delivery.gossip import Broadcaster
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES
@@ -43,10 +44,10 @@ class InstanceContext:
         self.scope: Scope = SLOT_KIND, self.consensus_id
         self.rotation_seed = compute_rotation_seed(self.roster, slot_number)
         self.slot_number = self.priority = slot_number
+        self._services = services
         self.outbox = Outbox(services.host, services.failure_detector)
         self.broadcaster = Broadcaster(self, self.outbox)
         self.observations: list[Observation] = []
-        self._services = services
         self._dispatch = dispatch
         self._direct_prefix = encode_direct_prefix(instance_id)
         self._scratch_prefix = get_scratch_prefix(instance_id)
@@ -81,15 +82,13 @@ class InstanceContext:
 
     def send_to_collector(self, collector: int, message: Message) -> None:
         body = encode(message)
-        if (
-            collector == self.own_index
-            or collector in self.neighbors
-            or collector in self._polling_collectors
-            or len(body) > MAX_RELAYED_BYTES
-        ):
+        if collector == self.own_index or collector in self.neighbors or len(body) > MAX_RELAYED_BYTES:
+            self.send(collector, message)
+            return
+        self._relayed_messages[collector].append(message)
+        if collector in self._polling_collectors:
             self.send(collector, message)
         else:
-            self._relayed_messages[collector].append(message)
             self._services.relay.send(self.instance_id, collector, body)
 
     def poll_member(self, member: int) -> None:
@@ -99,12 +98,25 @@ class InstanceContext:
             self.outbox.send(member, encode(Poll(self.instance_id)))
 
     def handle_poll(self, collector: int) -> None:
+        """A collector that restarts after its idle link has closed polls again, without a link loss."""
+        messages = self._relayed_messages.get(collector, [])
+        if collector in self._polling_collectors:
+            for message in messages[-MAX_EARLY_VOTES:]:
+                self.outbox.send_once(collector, self._direct_prefix + encode(message))
+            return
         self._polling_collectors.add(collector)
-        for message in self._relayed_messages.pop(collector, []):
+        for message in messages:
             self.send(collector, message)
 
     def broadcast(self, message: Message, origin: int) -> None:
         self.broadcaster.broadcast(message, origin)
+
+    def start_generation(self) -> None:
+        self.outbox.start_generation()
+        self.broadcaster.start_generation()
+        self._polled_members.clear()
+        for messages in self._relayed_messages.values():
+            del messages[:-MAX_EARLY_VOTES]
 
     def is_down(self, peer: int) -> bool:
         return peer != self.own_index and self._services.failure_detector.watch_peer(peer).is_down

@@ -14,6 +14,9 @@ from peermean.protocol.services import Services
 
 COLLECTOR_PRIORITY = -1
 MAX_QUEUED_BYTES_PER_PEER = 64 * 2**20
+MAX_QUEUED_BYTES = 512 * 2**20
+GUARANTEED_BYTES_PER_PEER = 512 * 2**10
+"""The quota of each peer while all peers together exceed `MAX_QUEUED_BYTES`."""
 QUEUED_FRAME_OVERHEAD_BYTES = 512
 MAX_REMEMBERED_INSTANCES_PER_PEER = 1024
 MAX_FRAMES_PER_JOB = 16
@@ -60,7 +63,7 @@ class FrameRouter:
     def handle_frame(self, sender: int, frame: InstanceFrame | Relayed, size: int) -> None:
         """A queued decision may start the frame's result run, so only its slot must be running."""
         slot = self.endpoints.get(frame.instance_id[:CONSENSUS_ID_SIZE])
-        if slot is not None and self._queued_bytes[sender] < MAX_QUEUED_BYTES_PER_PEER:
+        if slot is not None and self._is_below_quota(sender):
             size += QUEUED_FRAME_OVERHEAD_BYTES
             self._queued_bytes[sender] += size
             # Every member waits for a leader, so frames to and from it precede older instances' work.
@@ -94,6 +97,14 @@ class FrameRouter:
                 detector.watch_peer(peer)
                 context.outbox.flush(peer)
         self._request_resends()
+
+    def _is_below_quota(self, peer: int, share: float = 1.0) -> bool:
+        """Return whether the queued frames of `peer` take less than `share` of its quota."""
+        byte_count = self._queued_bytes[peer]
+        return byte_count < share * MAX_QUEUED_BYTES_PER_PEER and (
+            byte_count < share * GUARANTEED_BYTES_PER_PEER
+            or sum(self._queued_bytes.values()) < share * MAX_QUEUED_BYTES
+        )
 
     def _record_dropped_frame(self, peer: int, frame: InstanceFrame | Relayed) -> None:
         """Arrange to ask for a resend once the frame's instance runs."""
@@ -163,7 +174,7 @@ class FrameRouter:
 
     def _request_resends(self) -> None:
         for peer, dropped_ids in self._dropped.items():
-            if self._queued_bytes[peer] < MAX_QUEUED_BYTES_PER_PEER // 2:
+            if dropped_ids and self._is_below_quota(peer, share=0.5):
                 for instance_id in [key for key in self.endpoints if key in dropped_ids]:
                     del dropped_ids[instance_id]
                     self.endpoints[instance_id].context.outbox.send(peer, encode(Resend(instance_id)))
