@@ -98,6 +98,7 @@
 | [file-copy-without-alert](file-copy-without-alert.md) | A member restored from a file copy was not told of its void input |
 | [forced-grid](forced-grid.md) | A changed range forces a grid (open) |
 | [forged-linked-prices](forged-linked-prices.md) | A coordinator or a wide range moved linked prices |
+| [forgotten-result-certificate](forgotten-result-certificate.md) | A cheater can hold a result certificate for a session that is refused as lost |
 | [fork-hides-session](fork-hides-session.md) | Forks hid a counted session from a member with an empty disk |
 | [forks-stall-other-organizers](forks-stall-other-organizers.md) | Forks stalled the sessions of other organizers |
 | [former-neighbors-required](former-neighbors-required.md) | A node depended for good on the neighbors of earlier versions |
@@ -151,6 +152,7 @@
 | [live-version1-store](live-version1-store.md) | The upgrade discarded the input of a live store of 0.1.0 |
 | [lone-shape](lone-shape.md) | The sums show the lanes of the only member with an unusual shape |
 | [long-entry-restarts](long-entry-restarts.md) | An entry that took over 20 s never completed |
+| [long-outages](long-outages.md) | A long outage used up the gossip quotas, and grew the outboxes |
 | [loose-price-checker](loose-price-checker.md) | The checker accepted a wrong price with a penalty |
 | [loss-unreported-without-verdict](loss-unreported-without-verdict.md) | A restore went unreported after three neighbors were suspended |
 | [lost-disks-stop-chain](lost-disks-stop-chain.md) | Disks lost at over 3/8 of the members stop the chain |
@@ -199,9 +201,11 @@
 | [oversized-announcement](oversized-announcement.md) | An announcement above 16 MiB blocked its organizer |
 | [oversized-batch](oversized-batch.md) | Small sessions formed a batch that could not be dealt |
 | [oversized-outcome](oversized-outcome.md) | An outcome above 16 MiB could never be fetched |
+| [oversized-proposal](oversized-proposal.md) | A proposal that no link can carry made engine jobs fail |
 | [own-clock-closes-session](own-clock-closes-session.md) | A wrong clock closed a session for good |
 | [own-guest-entry](own-guest-entry.md) | A guest discarded the input that it had just contributed |
 | [own-session-blocks-replaced-key](own-session-blocks-replaced-key.md) | An organizer with a replaced key was blocked by its own session |
+| [paced-submission](paced-submission.md) | A member that alone paces its entry misses an early manual close (open) |
 | [pages-with-fetched-copies](pages-with-fetched-copies.md) | The session list's pages never ended while an own roster file was missing |
 | [parallel-announcements](parallel-announcements.md) | Parallel large announcements excluded their organizer |
 | [parallel-downloads](parallel-downloads.md) | Parallel downloads took 2 GB and excluded the node's member |
@@ -312,6 +316,7 @@
 | [standing-without-earlier-version](standing-without-earlier-version.md) | A standing rule submitted a period that was withdrawn under a version that the node does not run |
 | [standing-wrong-export](standing-wrong-export.md) | A standing rule counted the wrong export |
 | [status-regressions](status-regressions.md) | `delayed` returned to `running`, and `finished_at` moved back |
+| [statuses-during-recovery](statuses-during-recovery.md) | Statuses after a joint restore showed `open` and `none` wrongly |
 | [stopped-issuer](stopped-issuer.md) | A stopped issuer delayed an acknowledgement by 10 s |
 | [store-never-shrinks](store-never-shrinks.md) | The store kept the size of its largest burst |
 | [stored-rows-after-a-restart](stored-rows-after-a-restart.md) | A start from another working directory discarded a waiting rule's rows |
@@ -319,6 +324,7 @@
 | [substitute-prices](substitute-prices.md) | A range lost a substitute price, and another organizer's constraint set it |
 | [subtotal-or-load](subtotal-or-load.md) | Subtotals counted as loads, and loads were skipped as totals |
 | [summary-hides-refused-session](summary-hides-refused-session.md) | After a replaced key, a standing rule overrode a withdrawal |
+| [summation-uploads](summation-uploads.md) | A joint close on slow uplinks uploads four times as much (open) |
 | [summed-volume-message](summed-volume-message.md) | An error called a cost the sum of other rows, although only its volume was |
 | [surcharge-as-load](surcharge-as-load.md) | Surcharges and positive credits counted as loads |
 | [suspended-member-late-session](suspended-member-late-session.md) | A member that was suspended under 0.3.0 took late sessions as timely |
