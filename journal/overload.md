@@ -36,7 +36,7 @@ Every run now drains within 18 s of the load's end, and a session is open for 17
 | Their answers 503 from running nodes | 0; 410 | 0; 212 |
 | 1,000 nodes, one session: p99 of the rush's acknowledgements | 0.36 s | **1.3 s** |
 
-The runs on 1,000 nodes also had other changes. There, `60:rate=0.33` did not collapse: the last result came 1.1 s after its close.
+The runs on 1,000 nodes also had other changes. There, `60:rate=0.33` did not collapse, but [its p99 was 23 s](where-the-time-goes.md#the-series) in a later run.
 
 ## What each change gains
 

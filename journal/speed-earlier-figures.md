@@ -84,3 +84,44 @@ Sessions without cheaters, on the same 32 machines, with one run each:
 ![Latency, CPU and bytes against nodes, lanes and concurrent sessions](../docs/performance.png)
 
 `benchmarks/plot_scaling.py` draws the plot from `benchmarks/scaling.jsonl`. Only its runs of 40 sessions have cheaters. Those with 200 and 20,000 lanes predate the current encoding.
+
+## Release 0.5.0 against 0.4.0
+
+**A burst takes 2.2 to 3.4 s instead of 7.6 to 8.6, and misses the goal of 2 s.** It costs twice the CPU time and three times the traffic, most of it before the close.
+The releases alternated three times on the same 32 machines, with new seeds and `--runs 40,40,1`. The other rows ran once, and a cell lists each run.
+
+| p99 from close to result, s | Goal | 0.4.0 | 0.5.0 |
+|---|---|---|---|
+| Realistic burst of 40 | 2 | 8.6, 8.5, 7.6 | 2.2, 2.4, 3.4 |
+| 40 new topics, just after the start | 4 | 15.5, 14.0, 14.7 | 2.7, 2.4, 3.0 |
+| One session | 0.8 | 2.9, 2.8, 3.4 | 0.86, 0.74, 0.85 |
+| 40 closes over 10 s | 2 | | 3.7 |
+| The coordinator stops; a proposer stops; the coordinator is slow | 3 | | 2.4; 3.2; 3.5 |
+| A quarter stops 0.35 s after the close; 0.6 s | 4 | | 4.6; 3.6 |
+| Burst; one session, with 80 ms round trips between machines, handshakes included | 4; 2 | | 3.3; 1.9 |
+| Burst at 20 Mbit/s per node, which a machine's nodes pool | 4 | | 3.3 |
+
+| Guard | Goal | 0.4.0 | 0.5.0 |
+|---|---|---|---|
+| Acknowledged inputs counted | All | 95 to 96% | All |
+| p99 of an acknowledgement in a burst's rush, s | 1 | Local only | 1.2, 0.7, 1.5 |
+| CPU, one session; each of 40, ms | 190; 60 | 408 to 444; 52 to 57 | 1,024 to 1,106; 98 to 110 |
+| MB sent, likewise | 1.1; 0.6 | 0.74; 0.21 | 2.1 to 2.2; 0.67 to 0.69 |
+| Peak MB in a burst | 115 | 99 to 102 | 139 to 143 |
+| Idle CPU in the 40 s after the runs, ms per minute | 75 | | 145 |
+| From the first of 40 files per member to the result, s | | | 23, 22, 24 |
+| Busiest node in a burst: CPU-seconds; MB sent; MB written; links | | 4.0; 30; not measured; 193 | 11; 102; 94; 627 |
+
+- The runs had a longer timeout for a silent coordinator than the release, which may take 0.4 s more when one stops or is slow.
+- Peak memory reached 154 MB in the last of ten runs on one cluster. The slowest single result of a burst took up to 9.2 s, and 14 s with spread closes. There the rush's acknowledgements had a p99 of 4.8 s.
+- When all members submit 40 files at once, running nodes answer up to 0.3% of the requests with 503, and 1% with new topics. A holder stores up to 210 MB until the results.
+- The design needs [about 490 ms and 1.3 MB](speed-entry.md) for one session, which is above those two goals.
+- The highest [sustained rate](speed-overload.md) that held for 10 minutes is 0.75 sessions a second, on 12 nodes at 4 per core. The goal is 3. Above its capacity, submissions miss their close, and sessions are refused for too few inputs.
+- In the simulator, with a 20 Mbit/s uplink for each member, 9 members finish 21 price sessions in 7.5 s, where 0.4.0 took 6 s. The summation of 40 takes 2.1 s among 1,000.
+
+On one quiet 32-core machine, with `--nodes 128` and three alternating runs:
+
+| p99, s | Realistic burst | 40 new topics | One session |
+|---|---|---|---|
+| 0.4.0 | 7.7, 8.6, 6.9 | 9.2, 9.1, 10.3 | 6.2, 6.1, 5.8 |
+| 0.5.0 | 1.5, 1.6, 1.5 | 1.7, 1.9, 1.6 | 0.40, 0.37, 0.39 |

@@ -132,7 +132,7 @@ In its second session, 556 requests of the rush got 413 for exceeding their memb
 
 The goals name 1,000 nodes on 32 machines, and no run there has alternated with 0.4.0. Three pairs run with new seeds. One more series has the failures, and delays and bandwidth limits that the network applies, so that they include handshakes.
 
-[The manual](../docs/performance.md#release-050-against-040) has the figures of b8658218, on the machines of question 8. The alternation on one machine has the same commit.
+[Another entry](speed-earlier-figures.md#release-050-against-040) has the figures of b8658218, on the machines of question 8. The alternation on one machine has the same commit.
 The release differs by one reverted [timeout for a silent coordinator](speed-close.md), which saved up to 0.4 s in the simulator when a coordinator stopped or was slow.
 
 - Two further bursts in the series of failures took 2.5 and 2.2 s, and its 40 new topics 3.2 s. With 80 ms round trips, 40 new topics took 4.3 s.

@@ -55,7 +55,59 @@ The run found three regressions since 0.5.0, none of which had shown on 64 nodes
 The changes to the vote collection, the summation and the pacing of entries were tuned in the simulator, and on at most 40 node processes. Relays add votes only in a large alliance, and the series collapsed only on 1,000 nodes.
 The same machines' sizes, runs and seed are used again, with `60:rate=0.33` added.
 
+At cb1df0fc, one series. These machines were about a third slower than the first, so release 0.5.0 followed on them. The series passed the time limit of its command during the checks, and left no report.
+
+| 0.5.0; cb1df0fc | p99 to the result, s | Median manifest, s | Main thread before the close, s per node |
+|---|---|---|---|
+| Burst with history | 2.22; **2.62** | 0.99; 0.74, and 1.5 in a second slot | 3.3; 3.3 |
+| New topics | 3.15; 2.65 | 0.91; 0.77 | 4.8; 4.4 |
+| One session | 1.00; 0.90 | 0.63; 0.37 | 0.84; 0.73 |
+
+*Wrong guess:* the simulator had predicted gains for the burst. Instead its joint closes were further apart than a holder waited, so it took two slots.
+The holders had saved 0.35 s per node. But the stream of 40 announcements took twice as many slots, probably because each was faster, and those cost every node about as much. [Admission slots now pause](speed-admission-slots.md).
+
 ## Question 3: what is the ratio to release 0.5.0?
 
 The machines of questions 1 and 2 differed by about a third, so only alternating runs on one set can tell. The pauses between admission slots and the wait after a joint close act only from 256 members on, or were wrong at 1,000, and have run only in the simulator.
 Both versions run three times with new seeds and no profiler, and once with 120 sessions. The series runs again, because its first run ended without a report.
+
+[The manual](../docs/performance.md#the-month-end-burst) has the figures of 4c75473d, with seeds 21 to 23. Every check passed, and every acknowledged input counted. Every burst of 40 of the new version took one slot.
+Three later changes of the engine did not run there: pacing only after two slow entries, the bounds for long outages, and the statuses during a recovery.
+
+| Burst with history, median of three | 0.5.0, s | Now | Limit, as in question 1 |
+|---|---|---|---|
+| First submission to the last acknowledgement | 21.6 | 20.6 | 5.8 |
+| Close to result, p99 | 2.71 | 1.87 | 0.2 |
+
+| A node has; the median of three runs | Half of the nodes, s | 90% | Last | 0.5.0: half; 90%; last |
+|---|---|---|---|---|
+| All 40 acknowledgements, from the first submission | 11.1 | 15.4 | 20.6 | 11.0; 16.1; 21.6 |
+| All closes, from the close | 0.14 | 0.18 | 0.67 | 0.24; 0.31; 5.95 |
+| The manifest | 0.56 | 0.63 | 1.34 | 0.86; 0.93; 6.33 |
+| The totals | 1.07 | 1.27 | 2.05 | 1.95; 2.31; 4.80 |
+| Stored all results | 1.32 | 1.45 | 4.33 | 2.20; 2.39; 8.03 |
+
+A single request took about 4 s in the median, and 11.2 s at the 99th percentile.
+
+| A node's main thread, until 90% had finished (seed 21) | Computing or sending | Waiting for a core | On disk | Waiting for messages | Machines idle; stolen |
+|---|---|---|---|---|---|
+| Submissions: holders | 22% | 29% | 0 | 48% | 21%; 10% |
+| Submissions: others | 8% | 11% | 0 | 80% | |
+| Close to manifest | 14% | 31% | 0 | 56% | 27%; 11% |
+| Manifest to result | 12% | 24% | 0 | 65% | |
+
+**Why the last were last.** Four machines had 66% of the last tenth after the close, and three of them lost 40 to 45% of their time to their hosts. With seed 22, four had 90%, and three of them lost 37 to 58%.
+Before the close, the four worst machines were 3 to 14% idle, through more holders or through steal.
+
+### The series
+
+`60:rate=0.33` refused no session. Its results took 10.8 s in the median and 22.9 s at the 99th percentile, and the last four sessions under 2 s.
+A session cost 477 ms per node, so the series needs 62% of the cores before the clients, the tunnels and the steal. The holders waited for a core for half of the time. A member made 0.6 attempts per session, so the pacing formed batches of under two.
+
+## What stands in the way
+
+- **The submissions are bound by the processors, and their profile is flat.** The machines are about 20% idle, and a node needs 88 ms per session against 37 in libraries. Apart from the kernels and the event loop, no function had over 3% of the time by itself in the profile of question 2. [The holders](speed-holder.md), [the request](speed-request.md) and [the hops](speed-hops.md) list what was tried.
+  The benchmark admits 320 members at a time, which sets the median acknowledgement.
+- **A lone entry is bound by its 128 holders' signature checks, frames and commits,** and gained a tenth. That sets the rate of a series. Halving it needs fewer holders per entry or an aggregate certificate, which changes the safety argument.
+- **After the close, a node waits for a core twice as long as it runs.** It needs about 185 ms, which alone is 0.7 s at 4 nodes per core. [Both rounds of votes remain](speed-vote-sums.md), and so does the number of hops.
+- **The slowest machines set the p99.** The median is 1.3 s and the p99 1.9 s, and nothing can take over a slow node's own verification and storing.
