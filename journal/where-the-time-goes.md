@@ -72,7 +72,7 @@ The machines of questions 1 and 2 differed by about a third, so only alternating
 Both versions run three times with new seeds and no profiler, and once with 120 sessions. The series runs again, because its first run ended without a report.
 
 [The manual](../docs/performance.md#the-month-end-burst) has the figures of 4c75473d, with seeds 21 to 23. Every check passed, and every acknowledged input counted. Every burst of 40 of the new version took one slot.
-Three later changes of the engine did not run there: pacing only after two slow entries, the bounds for long outages, and the statuses during a recovery.
+Four later changes did not run there: pacing only after two slow entries, the bounds for long outages, the statuses during a recovery, and [a short delay of responses](bugs/status-precedes-settling.md).
 
 | Burst with history, median of three | 0.5.0, s | Now | Limit, as in question 1 |
 |---|---|---|---|

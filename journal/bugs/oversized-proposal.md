@@ -6,4 +6,5 @@
 - **Fix.** A proposal whose value and justification exceed 15 MiB is rejected before it is stored or forwarded, and its coordinator is noted and skipped.
 - **Rejected.** Forwarding only after validation. That can wait for sessions and histories, so it would add to every hop, and a member that lags would withhold the proposal from its subtree.
 - **Remains.** A cheating coordinator can still have two invalid proposals of up to 15 MiB forwarded per view that it leads. A lower limit needs a bound on honest values, which list all admitted sessions.
+- **Cost.** One comparison of sizes per proposal.
 - **Test.** `tests/protocol/test_oversized_frames.py`.

@@ -31,7 +31,6 @@ _LAST_DATA_SENT, _LAST_DATA_RECEIVED = struct.Struct("44xI"), struct.Struct("52x
 _SETTLING_POLL_COUNT = 16
 """After this many polls of the sockets, each request that was waiting has reached its handler."""
 _MAX_KERNEL_TICK_MILLISECONDS = 20
-_LATEST_START_KEY = web.RequestKey("latest_start", int)
 
 
 @dataclass
@@ -50,6 +49,8 @@ class ArrivalTracker:
         self._connections: defaultdict[int, _Connection] = defaultdict(_Connection)
         """By file descriptor, so a later connection replaces a closed one."""
         self._start_time = time.monotonic_ns()
+        self._latest_start_time = 0
+        """Of all submissions and withdrawals so far."""
         self._settled_time = 0
         """Each request that began earlier has reached its handler or its TLS handshake."""
 
@@ -64,8 +65,9 @@ class ArrivalTracker:
         )
 
     async def record_response(self, request: web.Request, response: web.StreamResponse) -> None:
-        """Delay a fast response until its request has settled, so that the client's next one is later."""
-        while self._settled_time < request.get(_LATEST_START_KEY, 0):
+        """Delay it until the requests that it can reflect have settled, so that the next one is later."""
+        latest_start_time = self._latest_start_time
+        while self._settled_time < latest_start_time:
             await asyncio.sleep(0)
         if request.transport is not None and not request.transport.is_closing():
             self._connections[get_socket(request).fileno()] = _Connection(time.monotonic_ns())
@@ -84,7 +86,7 @@ class ArrivalTracker:
             earliest = connection.idle_since
         else:
             earliest = max(connection.idle_since, self._settled_time) if request.body_exists else latest
-        request[_LATEST_START_KEY] = latest
+        self._latest_start_time = max(self._latest_start_time, latest)
         self._settle_after_polls(latest, _SETTLING_POLL_COUNT)
         age = parse_request_age(request.headers.get(REQUEST_AGE_HEADER))
         if latest - age < self._start_time:
