@@ -10,6 +10,7 @@ from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.errors import ConflictError
 from peermean.frozen.structures import Version2Outcome, Version2Progress
 from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.chain import migration_barrier
 from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.core.frames import Close, Finished, MissingOutcome, OutcomeQuery, OutcomeReply, encode
 from peermean.protocol.core.step import ProtocolViolationError
@@ -49,7 +50,8 @@ def store_released_close(session, version, locked_members=(), lock_value=(0, Non
 
 
 @pytest.mark.parametrize(("version", "locked_members"), [(1, ()), (2, ()), (2, MEMBERS)])
-def test_session_without_a_manifest_finishes_even_without_its_organizer(version, locked_members):
+def test_session_without_a_manifest_finishes_even_without_its_organizer(version, locked_members, monkeypatch):
+    monkeypatch.setattr(migration_barrier, "MAX_MIGRATION_SECONDS", migration_barrier.MIN_ABSENCE_SECONDS)
     simulation = Simulation(len(MEMBERS), seed=1)
     session = create_stored_session(simulation)
     store_released_close(session, version, locked_members, lock_value=(0, (3, ())))

@@ -9,7 +9,11 @@ import pytest
 from peermean.errors import ConflictError, UnavailableError
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain import migration_barrier
-from peermean.protocol.chain.migration_barrier import MIN_ABSENCE_SECONDS, MigrationReport
+from peermean.protocol.chain.migration_barrier import (
+    MAX_MIGRATION_SECONDS,
+    MIN_ABSENCE_SECONDS,
+    MigrationReport,
+)
 from peermean.protocol.core.frames import encode
 from peermean.protocol.sessions.outcome import render_result
 from peermean.protocol.snapshot.frames import SnapshotReport
@@ -163,14 +167,20 @@ def test_chain_drops_the_members_that_the_release_has_counted(release):
     )
 
 
-@pytest.mark.parametrize("start_seconds", [MIN_ABSENCE_SECONDS - 10, None])
-def test_closed_session_awaits_a_late_member_until_the_absence_timeout(release, start_seconds):
+@pytest.mark.parametrize("start_seconds", [10, 120, MAX_MIGRATION_SECONDS - 10])
+def test_stored_input_counts_if_its_member_upgrades_late(release, start_seconds):
     upgrade = Upgrade(release, absent_members=[SLOW_MEMBER])
-    if start_seconds:
-        upgrade.simulation.call_later(start_seconds, partial(upgrade.simulation.restart, SLOW_MEMBER))
-    expected = SUBMITTERS["closed"] - (set() if start_seconds else {SLOW_MEMBER})
-    assert upgrade.wait_for_counted("closed") == expected
-    assert upgrade.simulation.now_seconds < MIN_ABSENCE_SECONDS + 15
+    upgrade.simulation.run_for(start_seconds)
+    upgrade.simulation.restart(SLOW_MEMBER)
+    assert upgrade.wait_for_counted("closed") == SUBMITTERS["closed"]
+    assert upgrade.simulation.now_seconds < start_seconds + 15
+
+
+def test_closed_session_ends_although_a_member_never_upgrades(release):
+    upgrade = Upgrade(release, absent_members=[SLOW_MEMBER])
+    upgrade.simulation.run_for(MAX_MIGRATION_SECONDS)
+    assert upgrade.wait_for_counted("closed") == SUBMITTERS["closed"] - {SLOW_MEMBER}
+    assert upgrade.simulation.now_seconds < MAX_MIGRATION_SECONDS + 15
 
 
 def test_member_that_upgrades_after_the_absence_timeout_counts_in_an_immediate_close(release):
@@ -183,7 +193,8 @@ def test_member_that_upgrades_after_the_absence_timeout_counts_in_an_immediate_c
     assert upgrade.wait_for_counted("exact") == SUBMITTERS["exact"]
 
 
-def test_absence_timeout_of_a_session_that_closes_late_begins_at_its_close(release):
+def test_absence_timeout_of_a_session_that_closes_late_begins_at_its_close(release, monkeypatch):
+    monkeypatch.setattr(migration_barrier, "MAX_MIGRATION_SECONDS", MIN_ABSENCE_SECONDS)
     upgrade = Upgrade(release, absent_members=[SLOW_MEMBER])
     simulation = upgrade.simulation
     simulation.run_for(2 * MIN_ABSENCE_SECONDS)
@@ -256,7 +267,8 @@ def test_crashes_pauses_and_partitions_during_the_upgrade_lose_no_request(releas
     upgrade.assert_results_are_unchanged()
 
 
-def test_input_that_missed_the_freeze_is_not_acknowledged_when_it_is_repeated(release):
+def test_input_that_missed_the_freeze_is_not_acknowledged_when_it_is_repeated(release, monkeypatch):
+    monkeypatch.setattr(migration_barrier, "MAX_MIGRATION_SECONDS", MIN_ABSENCE_SECONDS)
     upgrade = Upgrade(release, absent_members=[SLOW_MEMBER])
     simulation, session_id = upgrade.simulation, upgrade.ids["exact"]
     simulation.run_for(2 * MIN_ABSENCE_SECONDS)

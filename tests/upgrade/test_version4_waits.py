@@ -2,7 +2,7 @@
 
 import pytest
 
-from peermean.protocol.chain.migration_barrier import MigrationReport
+from peermean.protocol.chain.migration_barrier import MAX_MIGRATION_SECONDS, MigrationReport
 from peermean.protocol.core.frames import encode
 from tests.open_bugs.support import parametrize_trigger
 from tests.upgrade.test_version4_sessions import MEMBERS, SLOW_MEMBER, SUBMITTERS, Upgrade
@@ -11,7 +11,10 @@ pytestmark = pytest.mark.parametrize("release", ["version4-sessions"], indirect=
 
 
 @parametrize_trigger(
-    "start_seconds", 10, 120, "a closed session waits for 30 s, and only that disk has the input"
+    "start_seconds",
+    120,
+    MAX_MIGRATION_SECONDS + 60,
+    "a closed session waits for 10 minutes, and only that disk has the input",
 )
 def test_stored_input_counts_if_its_member_upgrades_late(release, start_seconds):
     upgrade = Upgrade(release, absent_members=[SLOW_MEMBER])

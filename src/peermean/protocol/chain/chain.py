@@ -142,14 +142,7 @@ class Chain:
         self.migration = InputMigration(
             services, registry, submissions, self.inputs, self.sessions.find_session, self.queue_update
         )
-        self.barrier = MigrationBarrier(
-            services,
-            registry,
-            self.sessions,
-            self.migration,
-            self.pipeline.entry.get_input,
-            self.queue_update,
-        )
+        self.barrier = MigrationBarrier(services, registry, self.sessions, self.migration, self.queue_update)
         self.decision_listeners: list[Callable[[int, Decision, SlotValue], None]] = []
         """Called with each decision that moves the head."""
         self.update_listeners: list[Callable[[], None]] = []

@@ -6,14 +6,14 @@ once nobody is, and that ends the barrier. Before the close they stay 1 below it
 upgrades late is awaited too. A cheater that reports too large a distance hides nobody, because the honest
 members are connected. One that reports too small a distance delays the session for a bounded time.
 
-A neighbor that has not reported its migration is awaited for the absence timeout after the admission and the
-close, and so is a member that cannot start or commit its write. A member that has missed the announcement, or
-lost its disk, joins the barrier when F + 1 neighbors report it.
+A neighbor that has not reported its migration counts as migrating, whether it is up or down, because only its
+disk has its input. The barrier ends anyway once `MAX_MIGRATION_SECONDS` have passed since the admission, and
+the absence timeout since the close. A member that has missed the announcement, or lost its disk, joins the
+barrier when F + 1 neighbors report it.
 """
 
 import math
 from collections import Counter
-from collections.abc import Callable
 from typing import Annotated
 
 import msgspec
@@ -27,7 +27,6 @@ from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import OUTAGE_SECONDS, PROBE_INTERVAL_SECONDS
-from peermean.protocol.register.writer import InputRecord, InputState
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.catch_up import MAX_LISTED_SESSIONS
 from peermean.protocol.sessions.migration import BARRIER_PREFIX, list_marked_sessions
@@ -38,7 +37,7 @@ MAX_DISTANCE = 32
 MIN_ABSENCE_SECONDS = 10 * PROBE_INTERVAL_SECONDS
 """The absence timeout, unless the session's `grace_seconds` is longer."""
 MAX_MIGRATION_SECONDS = 5 * OUTAGE_SECONDS
-"""For live members, from the admission. A closed session waits at least the absence timeout for them."""
+"""From the admission. A closed session waits at least the absence timeout."""
 
 
 class MigrationReport(BaseFrame, tag=165, frozen=True):
@@ -55,7 +54,6 @@ class MigrationBarrier(Component):
         registry: Registry,
         sessions: AdmittedSessions,
         migration: InputMigration,
-        get_input: Callable[[bytes], InputRecord],
         on_change: Callback,
     ) -> None:
         super().__init__(services)
@@ -64,7 +62,6 @@ class MigrationBarrier(Component):
         self._registry = registry
         self._sessions = sessions
         self._migration = migration
-        self._get_input = get_input
         self._on_change = on_change
         self._passed_ids: set[bytes] = set()
         self._timeouts: dict[bytes, tuple[float, float]] = {}
@@ -118,20 +115,15 @@ class MigrationBarrier(Component):
         is_overdue = is_closing and min(elapsed_seconds, closed_seconds) > absence_seconds
         if is_overdue and elapsed_seconds > MAX_MIGRATION_SECONDS:
             return MAX_DISTANCE
-        if session_id in self._migration.unshared_ids and (not is_overdue or self._is_dealing(session_id)):
+        if session_id in self._migration.unshared_ids:
             return 0
         distances = [MAX_DISTANCE]
         for neighbor in self.services.neighbors:
             received_at_seconds, report = self._reports.get(neighbor, (-math.inf, None))
             distance = report.distances.get(session_id, MAX_DISTANCE) if report else 0
-            if now_seconds - received_at_seconds <= absence_seconds or not (distance or is_overdue):
+            if now_seconds - received_at_seconds <= absence_seconds or not distance:
                 distances.append(distance)
         return min(1 + min(distances), MAX_DISTANCE if record.is_closed else MAX_DISTANCE - 1)
-
-    def _is_dealing(self, session_id: bytes) -> bool:
-        """Return whether this member's write has begun, and cannot count yet."""
-        is_pending = self._get_input(session_id).state is InputState.PENDING
-        return self._migration.is_started(session_id) and not is_pending
 
     def _publish_report(self) -> None:
         self._reported_at_seconds = self.services.host.get_monotonic_seconds()
