@@ -1,27 +1,18 @@
 """A session ends while a quorum is live, and no other organizer delays it."""
 
-from tests.faults.test_recovery import replace_disk
+from tests.faults.test_lost_price_votes import lose_disks_after_price_votes
 from tests.open_bugs.support import (
     MEMBER,
-    create_simulation,
     parametrize_trigger,
     require_condition,
     wait_for_status,
 )
 from tests.protocol.amendments.support import NEW_POLICY, Network
-from tests.protocol.test_price_solver import open_linked_session
 
 
 @parametrize_trigger("lost_disk_count", 4, 5, "the members that abstain leave no quorum for the prices")
-def test_linked_prices_are_agreed_after_disks_are_lost_during_the_solve(lost_disk_count):
-    simulation = create_simulation()
-    for node in simulation.nodes:
-        node.solver_seconds = 60
-    session = open_linked_session(simulation)
-    session.close()
-    for member in range(1, 1 + lost_disk_count):
-        simulation.run_for(4)
-        replace_disk(simulation, member, {})
+def test_linked_prices_are_agreed_after_disks_are_lost_with_votes_on_them(lost_disk_count):
+    session = lose_disks_after_price_votes(lost_disk_count)
     assert wait_for_status(session, timeout_seconds=600).status == "done"
 
 

@@ -130,7 +130,7 @@ class SlotSkips(SignatureFlood):
         if slot_number != self._slot_number:
             self._slot_number, self._signed_at_seconds = slot_number, math.inf
             self._set_statement(self._compute_statement(slot_number))
-        is_lost = any(detector.is_state_lost(slot_number) for detector in witnesses.detectors)
+        is_lost = witnesses.is_state_lost(slot_number)
         if witnesses.can_vote and (is_lost or self._is_loss_unbounded()) and self.is_caught_up():
             self._signed_at_seconds = min(self._signed_at_seconds, self.services.host.get_monotonic_seconds())
             self._sign_statement()

@@ -41,6 +41,8 @@ class InstanceContext:
         self.neighbors = self.roster.neighbors[self.own_index]
         self.instance_id = instance_id
         self.consensus_id = instance_id[:CONSENSUS_ID_SIZE]
+        self._is_result_run = instance_id != self.consensus_id
+        """The only witnessed votes of a result run are those on prices."""
         self.scope: Scope = SLOT_KIND, self.consensus_id
         self.rotation_seed = compute_rotation_seed(self.roster, slot_number)
         self.slot_number = self.priority = slot_number
@@ -163,11 +165,11 @@ class InstanceContext:
 
     def can_vote(self) -> bool:
         witnesses = self._services.vote_witnesses
-        is_lost = any(detector.is_state_lost(self.slot_number) for detector in witnesses.detectors)
-        return witnesses.can_vote and not is_lost
+        return witnesses.can_vote and not witnesses.is_state_lost(self.slot_number, self._is_result_run)
 
     def call_when_vote_witnessed(self, callback: Callback) -> None:
-        self._services.vote_witnesses.call_when_witnessed(self.slot_number, self._defer_callback(callback))
+        witnesses = self._services.vote_witnesses
+        witnesses.call_when_witnessed(self.slot_number, self._defer_callback(callback), self._is_result_run)
 
     def generate_random_bytes(self, size: int) -> bytes:
         return self._services.host.generate_random_bytes(size)

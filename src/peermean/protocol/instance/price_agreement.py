@@ -42,7 +42,7 @@ class PriceAgreement(Subject[bytes]):
 
     def start(self, total: FieldVector, opened_groups: BooleanArray) -> None:
         self._totals = (total, opened_groups)
-        self.consensus.start()
+        self.consensus.start(reserves_views=False)  # A disk that is lost before a proposal loses no vote.
         self.consensus.set_ready()
 
     def decode_value(self, data: bytes) -> bytes:

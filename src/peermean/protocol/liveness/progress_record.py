@@ -15,6 +15,8 @@ from peermean.protocol.core.frames import RecordReply, WitnessAnswer, encode
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.liveness.witness import get_group_suffix
 
+_UNRECORDED = -2
+
 
 class Progress(msgspec.Struct, array_like=True):
     counter: int = 0
@@ -32,6 +34,16 @@ class Progress(msgspec.Struct, array_like=True):
     """Whether any process of the member may have had the handover to the next roster version."""
     has_started_successor: bool = False
     """Whether any process of the member has started the next version's engine."""
+    priced_slot_number: int = _UNRECORDED
+    """The highest slot in which the member may have voted on prices."""
+    lost_priced_slot_number: int = _UNRECORDED
+    """The disk may lack a vote on prices in any slot up to this one."""
+
+    def __post_init__(self) -> None:
+        """Releases up to 0.5.0 recorded a vote on prices like any other action in its slot."""
+        if self.priced_slot_number == _UNRECORDED:
+            self.priced_slot_number = self.joined_slot_number
+            self.lost_priced_slot_number = self.lost_slot_number
 
     def is_later_than(self, other: Self) -> bool:
         return (self.epoch, self.counter) > (other.epoch, other.counter) or (

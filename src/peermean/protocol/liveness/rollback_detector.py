@@ -9,7 +9,8 @@ nothing, so nobody waits for its record, which only exposes the loss.
 On each start the member asks its witnesses, and neither deals nor votes until that check ends. If an answer
 shows a later record than the disk, the member abstains in every slot that the answers cover, and discards its
 inputs to unfinished sessions. One such answer proves the loss, so the member reports it and discards the
-inputs at once, even if the check never ends.
+inputs at once, even if the check never ends. The record has a separate slot number for the votes on prices,
+because no skip can replace their consensus: a member abstains from it only if it may have voted on prices.
 
 **Assumption.** At most F witnesses of a group are *faulty*: they cheat, or they answer from an old disk
 before a record of their own has exposed it. A disk that is known to be replaced starts a roster version with
@@ -274,9 +275,11 @@ class RollbackDetector:
             else:
                 self._finish_check(unverified_slot_number=None)
 
-    def is_state_lost(self, slot_number: int) -> bool:
-        """Return whether the disk may lack an action that this member took in that slot."""
-        return self.is_key_replaced or slot_number <= self._progress.lost_slot_number
+    def is_state_lost(self, slot_number: int, is_price_vote: bool = False) -> bool:
+        """Return whether the disk may lack an action, or a vote on prices, of this member in that slot."""
+        progress = self._progress
+        lost_slot_number = progress.lost_priced_slot_number if is_price_vote else progress.lost_slot_number
+        return self.is_key_replaced or slot_number <= lost_slot_number
 
     def confirm_replaced_disk(self, slot_number: int) -> None:
         """End `is_disk_replaced` if this disk's certified vote in that slot is from after its replacement."""
@@ -288,13 +291,16 @@ class RollbackDetector:
         """Abstain as after a rollback, because a record on an otherwise current disk is damaged."""
         if self._has_own_record:
             self._progress.lost_slot_number = self._progress.joined_slot_number
+            self._progress.lost_priced_slot_number = self._progress.priced_slot_number
             self._host.write(self._own_key, encode(self._progress))
 
-    def call_when_witnessed(self, slot_number: int, callback: Callback) -> None:
+    def call_when_witnessed(self, slot_number: int, callback: Callback, is_price_vote: bool = False) -> None:
         def call_unless_lost() -> None:
-            if not self.is_state_lost(slot_number):
+            if not self.is_state_lost(slot_number, is_price_vote):
                 callback()
 
+        if is_price_vote:
+            self._progress.priced_slot_number = max(self._progress.priced_slot_number, slot_number)
         self._progress.joined_slot_number = max(self._progress.joined_slot_number, slot_number)
         self.record_action(call_unless_lost)
 
@@ -490,6 +496,11 @@ class RollbackDetector:
         joined_numbers = (answer.joined_slot_number for answer in self._list_reported_progress())
         progress.lost_slot_number = max(progress.lost_slot_number, slot_number, *joined_numbers)
         progress.joined_slot_number = max(progress.joined_slot_number, progress.lost_slot_number)
+        priced_numbers = [answer.priced_slot_number for answer in self._list_reported_progress()]
+        if not self._is_conclusive(self._discount_restored_answers()):
+            priced_numbers.append(progress.lost_slot_number)
+        progress.lost_priced_slot_number = max(progress.lost_priced_slot_number, slot_number, *priced_numbers)
+        progress.priced_slot_number = max(progress.priced_slot_number, progress.lost_priced_slot_number)
 
     def _update_verdict(self) -> None:
         if (cause := self._unconfirmed_starts.apply_answers(self._input_answers)) is not None:

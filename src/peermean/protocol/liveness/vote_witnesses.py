@@ -41,6 +41,7 @@ _is_superseded = attrgetter("is_superseded")
 class _PendingVote:
     slot_number: int
     send_vote: Callback
+    is_price_vote: bool
     has_asked_substitutes: bool = False
     is_witnessed: bool = False
 
@@ -80,16 +81,19 @@ class VoteWitnesses:
     def is_superseded(self) -> bool:
         return any(map(_is_superseded, self.detectors))  # Each batch of frames reads it.
 
-    def call_when_witnessed(self, slot_number: int, send_vote: Callback) -> None:
-        vote = _PendingVote(slot_number, send_vote)
+    def call_when_witnessed(self, slot_number: int, send_vote: Callback, is_price_vote: bool = False) -> None:
+        vote = _PendingVote(slot_number, send_vote, is_price_vote)
         self._pending_votes.append(vote)
-        self.detectors[0].call_when_witnessed(slot_number, partial(self._handle_witnessed, vote))
+        self._record_vote(self.detectors[0], vote)
         self._host.call_later(SUBSTITUTE_AFTER_SECONDS, partial(self._ask_substitutes, vote))
         self.update_votes()
 
+    def is_state_lost(self, slot_number: int, is_price_vote: bool = False) -> bool:
+        return any(detector.is_state_lost(slot_number, is_price_vote) for detector in self.detectors)
+
     def handle_certified_vote(self, slot_number: int) -> None:
         """If this process may vote in that slot, then no lost disk has cast the vote."""
-        if self.can_vote and not any(detector.is_state_lost(slot_number) for detector in self.detectors):
+        if self.can_vote and not self.is_state_lost(slot_number):
             self.detectors[0].confirm_replaced_disk(slot_number)
 
     def hand_over(self, successor: "VoteWitnesses") -> None:
@@ -146,7 +150,7 @@ class VoteWitnesses:
         self._record_handover()
         is_checked = self.can_vote
         for vote in list(self._pending_votes):
-            if any(detector.is_state_lost(vote.slot_number) for detector in self.detectors):
+            if self.is_state_lost(vote.slot_number, vote.is_price_vote):
                 self._pending_votes.remove(vote)
             elif vote.is_witnessed and is_checked and not self.is_vote_withheld(vote.slot_number):
                 self._pending_votes.remove(vote)
@@ -186,7 +190,11 @@ class VoteWitnesses:
         if not vote.is_witnessed and not vote.has_asked_substitutes:
             vote.has_asked_substitutes = True
             for detector in self.detectors[1:]:
-                detector.call_when_witnessed(vote.slot_number, partial(self._handle_witnessed, vote))
+                self._record_vote(detector, vote)
+
+    def _record_vote(self, detector: RollbackDetector, vote: _PendingVote) -> None:
+        on_witnessed = partial(self._handle_witnessed, vote)
+        detector.call_when_witnessed(vote.slot_number, on_witnessed, vote.is_price_vote)
 
     def _handle_witnessed(self, vote: _PendingVote) -> None:
         vote.is_witnessed = True
