@@ -52,7 +52,7 @@ def test_withdrawal_frees_its_period_while_neighbors_are_absent(absent_count):
     assert simulation.nodes[MEMBER].engine.owner.get_status(second_id).has_input
 
 
-@parametrize_trigger("absent_members", [], [MEMBER], "the refusal needs a denial from every member")
+@parametrize_trigger("absent_members", [], [MEMBER], "a member that is not expelled may have the outcome")
 def test_session_that_an_upgrade_interrupted_ends_although_a_member_never_returns(absent_members):
     session = create_stored_session(create_simulation())
     store_released_close(session, version=2, locked_members=MEMBERS)

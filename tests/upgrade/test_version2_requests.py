@@ -52,7 +52,7 @@ def test_only_the_organizers_cancellation_of_that_session_is_converted():
         replace(valid, denial=b"\1"),
         replace(valid, signature=valid.signature + bytes(300)),
     ):
-        with pytest.raises(ProtocolViolationError, match="not signed by the organizer"):
+        with pytest.raises(ProtocolViolationError, match=r"not signed by the (organizer|expected)"):
             verify_close(roster, 0, close)
 
 

@@ -42,7 +42,8 @@ _DAMAGED_INPUT_REASON = (
 _MIGRATION_REASON = "it waits for members to share the inputs that they stored before the upgrade"
 _HALF_OPENED_REASON = (
     "an earlier release had begun to open or cancel it, so a second run could reveal costs or change its "
-    "outcome. It ends when a member supplies that outcome, or all have told its organizer that they have none"
+    "outcome. It ends when a member supplies that outcome, or all have confirmed that they have none. "
+    "Start the absent nodes, or expel the members that will not return"
 )
 
 
@@ -71,8 +72,9 @@ class StatusBuilder:
         lifecycle = self._lifecycle
         is_outcome_durable = record.session_id not in lifecycle.unreported_ids
         status = self._describe_progress(record, is_outcome_durable)
-        if record.is_half_opened and record.organizer == self._own_index and not status.is_final:
-            members = lifecycle.outcome_poll.list_awaited_members(record)[:MAX_AWAITED_MEMBER_COUNT]
+        poll = lifecycle.outcome_poll
+        if record.is_half_opened and not status.is_final and poll.find_collector(record) == self._own_index:
+            members = poll.list_awaited_members(record)[:MAX_AWAITED_MEMBER_COUNT]
             status = replace(status, awaited_members=[self._roster.members[item].name for item in members])
         is_unproposed = status.phase == "queued" and not self._chain.eligibility.may_be_consumed(record)
         if is_unproposed and not self._registry.is_below_fork_limit(record.organizer):

@@ -1,6 +1,6 @@
 """An organizer's signed announcement of a session, and its signed close."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from peermean.crypto.field import ELEMENT_SIZE
 from peermean.crypto.hashing import compute_digest
+from peermean.crypto.multisignatures import VOTE_SIGNATURE_SIZE, aggregate_signatures
 from peermean.crypto.signatures import verify_signature
 from peermean.decoding import decode_peer_data
 from peermean.errors import InvalidInputError, LimitExceededError, PeermeanError
@@ -15,6 +16,7 @@ from peermean.frozen.interrupted.cancellations import is_signed_cancellation
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Close
+from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.fragments import MAX_ASSEMBLED_BYTES
 from peermean.protocol.instance.session_part import create_plan
@@ -116,15 +118,16 @@ def sign_close(identity: Identity, unsigned: Close) -> Close:
 
 
 def verify_close(roster: Roster, organizer: int, close: Close, lineage: Lineage | None = None) -> None:
-    """With `lineage`, the organizer's keys in later versions are valid too."""
+    """With `lineage`, the organizer's keys in later versions are valid too. A denial needs no organizer."""
+    if close.denial:
+        _verify_joint_denial(roster, close, lineage)
+        return
     signing_key = roster.members[organizer].signing_key
     later_keys = lineage.list_later_keys(roster, organizer).values() if lineage else ()
     statement = close.compute_statement()
     is_signed = any(verify_signature(key, statement, close.signature) for key in (signing_key, *later_keys))
     if not is_signed and not _is_converted_cancellation(signing_key, close):
         raise ProtocolViolationError("the close is not signed by the organizer")
-    if close.denial:
-        verify_denial(roster, close.session_id, close.denial, range(roster.member_count))
 
 
 def convert_cancellation(session_id: bytes, version2_close: bytes) -> Close:
@@ -139,6 +142,29 @@ def _is_converted_cancellation(signing_key: bytes, close: Close) -> bool:
 
 def compute_denial_statement(session_id: bytes) -> bytes:
     return compute_digest("no earlier outcome", session_id)
+
+
+def find_expelled_mask(roster: Roster, lineage: Lineage | None) -> MemberMask:
+    """Return the full members of `roster` that a later version of `lineage` has expelled."""
+    mask = np.zeros(roster.member_count, np.bool_)
+    for later_roster in lineage.iterate_later_rosters(roster.version) if lineage else ():
+        names = later_roster.draft.map_records()
+        mask |= [member.name not in names for member in roster.members]
+    return mask
+
+
+def encode_joint_denial(roster: Roster, denials: Mapping[int, bytes]) -> bytes:
+    """Return the aggregate of `denials`, which are by member, and a bitmap of any members without one."""
+    is_omitted = ~np.isin(range(roster.member_count), list(denials))
+    return aggregate_signatures(denials.values()) + (encode_bitmap(is_omitted) if is_omitted.any() else b"")
+
+
+def _verify_joint_denial(roster: Roster, close: Close, lineage: Lineage | None) -> None:
+    signature, bitmap = close.denial[:VOTE_SIGNATURE_SIZE], close.denial[VOTE_SIGNATURE_SIZE:]
+    is_omitted = decode_bitmap(bitmap, roster.member_count) if bitmap else np.zeros(roster.member_count, bool)
+    if not close.is_cancellation or (is_omitted & ~find_expelled_mask(roster, lineage)).any():
+        raise ProtocolViolationError("the denial is no cancellation, or omits a member that is not expelled")
+    verify_denial(roster, close.session_id, signature, np.flatnonzero(~is_omitted).tolist())
 
 
 def verify_denial(roster: Roster, session_id: bytes, denial: bytes, signers: Sequence[int]) -> None:

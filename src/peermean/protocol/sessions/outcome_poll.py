@@ -1,15 +1,16 @@
 """Ends a half-opened session whose outcome no member has (journal/upgrade.md).
 
 A single member may hold the outcome of the earlier release, so no quorum can rule one out. The cancellation
-of such a session therefore needs a *denial*, a signed statement of having none, from every member. The chain
-then decides the refusal, after which the topic and period stay locked.
+of such a session therefore needs a *denial*, a signed statement of having none, from every member that no
+later roster version has expelled. The chain then decides the refusal, after which the topic and period stay
+locked. The *collector* of the denials is the organizer, or after its expulsion the first remaining member.
 
 A denial leaves once it is witnessed, so a disk without it fails its check. A member that has denied, or whose
 disk has ever failed a check, takes an earlier release's outcome only from F + 1 neighbors. So the first
 honest member with that outcome has not denied and never will, and no cancellation exists.
 
-The organizer asks for denials only once all members have reported, unsigned, that they lack the outcome.
-Until then, the outcome of a member that upgrades late spreads like any other. An outbound-only organizer
+The collector asks for denials only once all members have reported, unsigned, that they lack the outcome.
+Until then, the outcome of a member that upgrades late spreads like any other. An outbound-only collector
 asks an outbound-only member through that one's neighbors, of which F + 1 must forward an unsigned frame.
 """
 
@@ -17,11 +18,15 @@ from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 
-from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import Finished, MissingOutcome, OutcomeQuery, encode
 from peermean.protocol.services import Services
-from peermean.protocol.sessions.announcement import compute_denial_statement, verify_denial
+from peermean.protocol.sessions.announcement import (
+    compute_denial_statement,
+    encode_joint_denial,
+    find_expelled_mask,
+    verify_denial,
+)
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 
 _FAILED_CHECK_KEY = "disk-check-failed"
@@ -44,9 +49,13 @@ class OutcomePoll:
         self._is_denial_witnessed: dict[bytes, bool] = {}
         services.rollback_detector.check_listeners.append(self._record_failed_check)
 
+    def find_collector(self, record: SessionRecord) -> int:
+        members = self._list_remaining_members()
+        return record.organizer if record.organizer in members or not members else members[0]
+
     def list_awaited_members(self, record: SessionRecord) -> list[int]:
         reports = self._reports[record.session_id]
-        peers = set(range(self._services.roster.member_count)) - {self._services.own_index}
+        peers = set(self._list_remaining_members()) - {self._services.own_index}
         return sorted(peers - reports.keys() or (peer for peer in peers if not reports[peer]))
 
     def handle_round(self) -> None:
@@ -54,23 +63,26 @@ class OutcomePoll:
         for session_id, record in list(self._registry.unfinished.items()):
             if (
                 record.is_half_opened
-                and record.organizer == services.own_index
                 and not record.signed_cancellation
+                and self.find_collector(record) == services.own_index
             ):
                 peers, reports = self.list_awaited_members(record), self._reports[session_id]
                 for peer in peers:
                     self._send_query(OutcomeQuery(session_id, needs_denial=peer in reports, member=peer))
                 if not peers and (denial := self._prepare_denial(record)):
-                    self._cancel_session(record, aggregate_signatures([denial, *reports.values()]))
+                    denials = {member: item for member, item in reports.items() if item}
+                    denials[services.own_index] = denial
+                    self._cancel_session(record, encode_joint_denial(services.roster, denials))
 
     def handle_query(self, peer: int, query: OutcomeQuery) -> None:
         services, record = self._services, self._registry.get_record(query.session_id)
         if record is None:
             return
+        is_from_collector = peer == self.find_collector(record)
         if query.member != services.own_index:
-            if peer == record.organizer and query.member in services.neighbors:
+            if is_from_collector and query.member in services.neighbors:
                 services.host.send_frame(query.member, encode(query))
-        elif peer == record.organizer:
+        elif is_from_collector:
             self._answer_query(record, query, [peer])
         elif peer in services.neighbors:
             forwarders = self._query_forwarders[query]
@@ -88,9 +100,9 @@ class OutcomePoll:
             return
         if report.denial:
             verify_denial(services.roster, report.session_id, report.denial, [member])
-        if record.organizer != services.own_index:
+        if (collector := self.find_collector(record)) != services.own_index:
             if member == peer:
-                services.host.send_frame(record.organizer, encode(report))
+                services.host.send_frame(collector, encode(report))
             return
         senders = self._report_senders[report.session_id, member]
         senders.add(peer)
@@ -109,6 +121,10 @@ class OutcomePoll:
         if is_final := len(senders.intersection(services.neighbors)) > FAULT_BOUND:
             del self._outcome_senders[record.session_id]
         return is_final
+
+    def _list_remaining_members(self) -> list[int]:
+        is_expelled = find_expelled_mask(self._services.roster, self._services.lineage)
+        return [member for member, item in enumerate(is_expelled.tolist()) if not item]
 
     def _send_query(self, query: OutcomeQuery) -> None:
         roster = self._services.roster
