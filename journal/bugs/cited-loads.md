@@ -10,6 +10,6 @@
 
 **Cost.** A harmless footer about a load needs one option. A remark between rows, or a number below 5 characters, is still recognized only by its words.
 
-**Left open.** The other two files of VD5 state a count of loads in a title or under an unknown name. Each file of VD6 is the ordinary twin of a trap: `Cancelled and void loads are excluded` and `Cancelled - not billed` differ only in wording. Neither has a fix without a further word list, and none was tried.
+**Left open.** [The other files of VD5](totals-of-several-rows.md) are fixed too. [Four of VD6](../second-meanings.md) stay refused.
 
-**Test.** `tests/files/test_cited_loads.py`; `tests/open_bugs/test_unread_remarks.py` has the open files.
+**Test.** `tests/files/test_cited_loads.py`.

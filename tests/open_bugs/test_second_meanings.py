@@ -24,9 +24,9 @@ def test_load_that_a_note_cancels_does_not_count(note):
     assert read_first_cost(f"lane,notes,cost\nSEA-PDX,,1800\nSEA-PDX,{note},2600\n") in (None, 1800)
 
 
-@parametrize_trigger("number", "71", "", "loads at one contract rate have the same bytes")
-def test_repeated_total_counts_once(number):
-    text = f"load,lane,cost\n{number},SEA-PDX,1800\n{number},SEA-PDX,1800\n,SEA-PDX,2100\n"
+@parametrize_trigger("column", "load", "notes", "loads at one contract rate have the same bytes")
+def test_repeated_total_counts_once(column):
+    text = f"{column},lane,cost\n,SEA-PDX,1800\n,SEA-PDX,1800\n,SEA-PDX,2100\n"
     assert read_first_cost(text) in (None, 1950)
 
 

@@ -41,6 +41,7 @@ _NUMBER_COLUMN = re.compile(
     r"|fees?|margin|revenue|profit|balance)\b"
 )
 _CENTS = re.compile(r"[.,][0-9]{2}$")
+_RATIO = re.compile(r"0[.,][0-9]{3,}$")
 _COUNT_COLUMN = re.compile(
     rf"(?:.*[ #])?(?:loads|trips|shipments|moves)|volume|n|count\b.*|(?:{FLAT_UNIT}|order"
     r"|invoice) count|anzahl"
@@ -67,6 +68,7 @@ class AmountColumnChecker:
     ) -> None:
         self._table = table = source.table
         self._options, self._meanings = options, meanings
+        self._has_load_numbers = number_index is not None
         self._cost_indexes, self._volume_indexes = (
             source.cost_indexes,
             source.value_indexes[len(source.cost_indexes) :],
@@ -165,7 +167,12 @@ class AmountColumnChecker:
             text.isdigit() and int(text) <= _MAX_CODE for text in texts
         )
         is_part = self._is_sum(rows, self._cost_indexes[0], [index])
-        return first_row if (has_amounts or has_codes) and not is_part else None
+        is_ratio = max(map(abs, numbers.values())) < 1 and any(map(_RATIO.match, texts))
+        # Over half of most costs is another price of the loads, and no deduction from them.
+        large_count = sum(2 * row[index] > row[self._cost_indexes[0]] > 0 for row in rows)
+        is_price = not is_sparse and 2 * large_count > len(rows) > 1
+        has_deductions = has_amounts and not (is_ratio or is_price)
+        return first_row if (has_deductions or has_codes) and not is_part else None
 
     def _find_cost_problems(self, rows: list[Values]) -> Iterator[tuple[int, str]]:
         """Yield a cost column's index, and the end of a sentence about it."""
@@ -220,10 +227,23 @@ class AmountColumnChecker:
                 if _is_product(loads, cost_index, index, other):
                     return index
             is_cubic_volume = name == "volume" and self._options.volume_source == "rows"
+            is_count = is_count or self._is_unknown_count(rows, index)
             is_named = is_count and not is_cubic_volume and _SUM_COLUMN.match(self._names[cost_index])
             if is_named and not any(_is_product(multiples, other, index, cost_index) for other in others):
                 return index
         return None
+
+    def _is_unknown_count(self, rows: list[Values], index: int) -> bool:
+        """Whether a column has whole numbers under a plural name, in a file without load numbers."""
+        name = self._names[index]
+        return (
+            not self._has_load_numbers
+            and name.endswith("s")
+            and classify_column(name) in ("other", "attribute")
+            and not DESCRIPTIVE_FLAG_COLUMN.search(name)
+            and not self._meanings.covers_column(self._get_name(index))
+            and all(row[index].is_integer() and row[index] <= _MAX_CODE for row in rows)
+        )
 
     def _may_count_loads(self, index: int) -> bool:
         name = self._names[index]

@@ -35,6 +35,8 @@ _COST_SUBJECT = re.compile(
     r"(?: (?:are|is|in|quoted|shown|given|\S{3}))*"
     r"|usd|cad|eur|[$€£]|)[ (]*$"
 )
+_LOAD_COUNT = re.compile(rf"(?<![\w.,])(?:[2-9]|[1-9][0-9]) ?(?:x )?{FLAT_UNIT}(?:loads|s)\b")
+"""In a table with one row per lane, each cost may be that of so many loads."""
 _PERCENTAGE = re.compile(r"(?<![0-9])(?<![0-9] )(?:%|\b(?:pct|per ?cent|percentage)\b)")
 _NEUTRAL_UNIT = re.compile(rf"(?:(?:per )?{FLAT_UNIT}|flat|in|net|q[1-4]|20\d\d|dollars?|\W)*")
 
@@ -71,6 +73,7 @@ class CaptionChecker:
             if not meanings.find_meaning(name := table.names[index], name)
         }
         self._checks_units = options.unit_rates != "keep" and not options.distance_column
+        self._checks_load_counts = not options.has_loads
 
     def check_titles(self) -> None:
         self._check_text("the sheet's name", self._table.grid.title or "")
@@ -122,7 +125,7 @@ class CaptionChecker:
     def _check_text(self, location: str, text: str) -> None:
         self._check_currency(location, text, find_stated_currencies(text))
         normalized = normalize_column_name(text)
-        if self._states_unit(text):
+        if self._states_unit(text) or (self._checks_load_counts and _LOAD_COUNT.search(normalized)):
             self._reject_unit(location, text, self._cost_indexes[:1])
         if _PERCENTAGE.search(normalized):
             indexes = [index for index in self._cost_indexes[1:] if self._table.names[index] in normalized]

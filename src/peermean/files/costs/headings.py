@@ -66,7 +66,12 @@ class Headings:
         # The last title may be the first heading, if the header is repeated under each.
         title = "".join(self._titles[-1:])
         kind = _classify_heading(title, "status")
-        self.labels = [self._get_label(title, kind if kind in _CHARGE_KINDS else "count")]
+        is_heading = kind in _CHARGE_KINDS
+        self._negated_title = title if is_heading and _NEGATION.search(title) else ""
+        """`Void loads are excluded` is a heading only if the table has another."""
+        self._has_heading = False
+        label = self._get_label(title, kind if is_heading and not self._negated_title else "count")
+        self.labels = [label]
         self._previous_texts: Sequence[str] = ()
         self._subtotal_names: list[str] = []
         """Those of the totals directly below data rows that no heading or cell has named."""
@@ -107,6 +112,8 @@ class Headings:
         """A text such as `Load 4821 was cancelled` or `Fuel total` describes rows that it does not head."""
         texts = [*self._remarks, *(text for _, text in self._pending)]
         texts = [text for text in texts if VOID_WORD.search(text) and not _NEGATION.search(text)]
+        if self._negated_title and self._has_heading:
+            texts.append(self._negated_title)
         if len(self._subtotal_names) > 1:
             texts += [
                 name for name in self._subtotal_names if _classify_heading(name, "type") in _CHARGE_KINDS
@@ -129,7 +136,7 @@ class Headings:
             self._runs[-1] = Run(self._runs[-1].total + max(values, key=abs), self._runs[-1].row_count + 1)
         if not self._pending:
             return
-        pending, self._pending = self._pending, []
+        pending, self._pending, self._has_heading = self._pending, [], True
         # A heading is nested in those to its left. In one column, adjacent ones replace as many inner ones.
         outer_count = bisect_left(self._label_indexes, pending[0][0])
         if set(self._label_indexes) == {pending[0][0]}:

@@ -4,16 +4,21 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import chain, islice
+from functools import lru_cache
+from itertools import chain, islice, starmap
+from operator import ne
 
 from peermean.files.costs.additivity import CHARGE_KINDS
+from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.findings import Findings
-from peermean.files.costs.label_columns import SAMPLE_ROW_COUNT, split_column_name
+from peermean.files.costs.label_columns import CACHE_SIZE, SAMPLE_ROW_COUNT, split_column_name
 from peermean.files.costs.matrices import COST_WORD, OTHER_QUANTITY
 from peermean.files.costs.vocabulary import QUANTITY_UNIT, VOID_WORD
 from peermean.files.meanings import NUMBER_AFTER_PREFIX, ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Grid, Record, describe_rows
+from peermean.files.readers.dates import parse_possible_dates
+from peermean.files.readers.numbers import is_number
 from peermean.files.readers.tables import Table
 
 _NUMBER_SUFFIX = r"[ -]?(?:id|key|n[or]\.?|nbr|num|number|nummer|ref|#)?"
@@ -102,11 +107,15 @@ class _Series:
 
 
 class NumberSeriesChecker:
-    """Detects a prefix, as in `CM-0012` among `INV-0011`, that may be the only mark of a row's type."""
+    """Detects a prefix, as in `CM-0012` among `INV-0011`, that may be the only mark of a row's type.
+
+    One that repeats a part of the row's lane, as `CHI-1001` on `CHI-ATL` does, marks nothing.
+    """
 
     def __init__(
-        self, table: Table, number_index: int | None, options: ReadOptions, meanings: ValueMeanings
+        self, source: CostTable, number_index: int | None, options: ReadOptions, meanings: ValueMeanings
     ) -> None:
+        table, self._is_name_part = source.table, lru_cache(CACHE_SIZE)(source.lanes.is_name_part)
         self._names = [name or f"column {index + 1}" for index, name in enumerate(table.names)]
         self._meanings, self._number_index = meanings, number_index
         self._columns: dict[int, dict[str, _Series]] = {
@@ -143,7 +152,8 @@ class NumberSeriesChecker:
         self._footers.clear()
         for index, column in self._columns.items():
             if len(column) <= _MAX_SERIES_COUNT and (match := _SERIES.match(texts[index][:40])):
-                series = column[(match[1] + (match[2] or "")).upper().strip(" #-")]
+                prefix = (match[1] + (match[2] or "")).upper().strip(" #-")
+                series = column["" if self._is_name_part(prefix, lane_index) else prefix]
                 series.row_count += 1
                 series.lane_indexes.add(lane_index)
                 if (
@@ -211,13 +221,16 @@ class NumberSeriesChecker:
 
 
 class LineNumberChecker:
-    """Detects a total that is repeated on a load's items or stops, in a file that numbers only those.
+    """Detects a total that is repeated on a load's items or stops, in rows without a load number.
 
-    The numbers must restart at 1, because a column that counts the file's rows shows nothing.
+    Line numbers must restart at 1, because a column that counts the file's rows shows nothing. Other evidence
+    sets `Record.may_be_item`, which `loads` checks once totals and skipped rows are gone.
     """
 
-    def __init__(self, table: Table, is_enabled: bool) -> None:
-        self._names = table.names
+    def __init__(self, table: Table, has_load_column: bool, options: ReadOptions) -> None:
+        self._names, self._has_load_column = table.names, has_load_column
+        is_enabled = options.averages_rows and not options.load_amounts
+        self._marks_items = is_enabled and options.total_rows != "keep"
         self._line_one_counts = {
             index: 0
             for index in range(len(table.names) if is_enabled else 0)
@@ -227,19 +240,31 @@ class LineNumberChecker:
         self._repeated_rows: dict[int, tuple[int, int]] = {}
 
     def add_record(self, lane_index: int, record: Record, texts: Sequence[str]) -> None:
-        if record.load_id or record.reference:
+        if record.number:
             return
         for index in self._line_one_counts:
             self._line_one_counts[index] += texts[index] == "1"
-            if texts[index] == "2" and self._previous:
-                previous_lane_index, previous, previous_texts = self._previous
-                if (previous_lane_index, previous.cost, previous_texts[index]) == (
-                    lane_index,
-                    record.cost,
-                    "1",
-                ):
+        if self._previous and self._previous[0] == lane_index and self._previous[1].cost == record.cost:
+            _, previous, previous_texts = self._previous
+            for index in self._line_one_counts:
+                if (previous_texts[index], texts[index]) == ("1", "2"):
                     self._repeated_rows.setdefault(index, (previous.row_number, record.row_number))
+            record.may_be_item = self._marks_items and self._may_be_items(previous_texts, texts)
         self._previous = lane_index, record, texts
+
+    def _may_be_items(self, previous_texts: Sequence[str], texts: Sequence[str]) -> bool:
+        """Whether two rows have the same dates, and omit a load number or differ in another cell.
+
+        Without a date or a column of load numbers, they may be the weight breaks of a rate table.
+        """
+        pairs = [
+            (previous_texts[index], texts[index])
+            for index in range(len(self._names))
+            if index not in self._line_one_counts
+        ]
+        dates = [pair for pair in pairs if not is_number(pair[1]) and parse_possible_dates(pair[1])]
+        has_items = bool(dates) and any(starmap(ne, pairs))
+        return (self._has_load_column or has_items) and not any(starmap(ne, dates))
 
     def report_suspects(self, findings: Findings) -> None:
         for index, (first_row, second_row) in self._repeated_rows.items():

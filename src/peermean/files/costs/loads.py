@@ -236,15 +236,14 @@ def find_related_numbers(lanes: dict[int, list[Record]]) -> Iterator[tuple[int, 
     related = {number: (index, record) for index, record, number in _find_related_rows(lanes)}
     for number, (index, record) in related.items():
         yield index, record, _describe_related_row(number)
-    if any(is_load_number(record.load_id) for records in lanes.values() for record in records):
-        unnumbered = (
-            (index, record)
-            for index, records in lanes.items()
-            for previous, record in pairwise(records)
-            if not (previous.load_id or record.load_id) and _repeats_row(previous, record)
-        )
-        for index, record in () if related else unnumbered:
-            yield index, record, _UNNUMBERED_ROW_PROBLEM
+    has_numbers = any(is_load_number(record.load_id) for records in lanes.values() for record in records)
+    for index, records in () if related else lanes.items():
+        # If a lane has a single amount, the number of its rows cannot change its mean.
+        has_other_amount = any(record.cost != records[0].cost for record in records)
+        for previous, record in pairwise(records):
+            is_suspect = has_numbers or (record.may_be_item and has_other_amount)
+            if is_suspect and not (previous.load_id or record.load_id) and _repeats_row(previous, record):
+                yield index, record, _UNNUMBERED_ROW_PROBLEM
 
 
 def _repeats_row(previous: Record, record: Record) -> bool:

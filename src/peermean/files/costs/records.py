@@ -85,7 +85,7 @@ class RecordReader:
             if index not in table.indexes or index == self._charges.load_index
         ]
         meanings, number_index = ValueMeanings(options.value_meanings), self._charges.number_index
-        self.series = NumberSeriesChecker(table, number_index, options, meanings)
+        self.series = NumberSeriesChecker(source, number_index, options, meanings)
         self._currencies = CurrencyColumns(table, source.cost_indexes, meanings)
         self.captions = CaptionChecker(table, source.cost_indexes, spec.currency, options)
         self._headings = Headings(source, options, meanings)
@@ -96,7 +96,7 @@ class RecordReader:
             table, self.filter, self._charges.load_index if options.load_column else None
         )
         self._side_tables = SideTableChecker(source, spec, options, findings)
-        self._line_numbers = LineNumberChecker(table, options.averages_rows and not options.load_amounts)
+        self._line_numbers = LineNumberChecker(table, self._charges.load_index is not None, options)
         self._points_without_cost: dict[int, int] = {}
         self._load_id = ""
         """The latest text in `load_column`. A row without one may continue that load."""

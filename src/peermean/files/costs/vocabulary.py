@@ -115,7 +115,7 @@ _COLUMN_PATTERNS = {
     "possible_type": r"(?:item ?)?(?:type|code|desc|description)|item|service|typ|tipo|art"
     r"|g/?l(?: ?(?:account|acct|code))?|posting key|(?:sach)?konto",
     "attribute": rf"(?:.*\W)?(?:{'|'.join(_ATTRIBUTE_WORDS.split())})"
-    r"s?(?:name|type|code|id)?(?:\W.*)?|.+ state|fuel ?type",
+    r"s?(?:name|type|code|id)?[0-9]?(?:\W.*)?|.+ state|fuel ?type",
 }
 DESCRIPTION_COLUMN = re.compile(r"(?:item ?|freight |load )?(?:desc|description)|item|service|state")
 """Such a column describes a load, unless it has a known type of charge or status."""

@@ -143,6 +143,8 @@ class Record(msgspec.Struct, gc=False):
     part_units: tuple[str | None, ...] = ()
     """For each of `cost_parts`, its unit or None. Empty unless a format displays a unit."""
     is_merged_copy: bool = False
+    may_be_item: bool = False
+    """The row has no number, and may be a further item or stop of the load above, with that load's total."""
 
     @property
     def number(self) -> str:
