@@ -43,6 +43,10 @@ class ProtocolViolationError(Exception):
     """A peer sent a message that no honest member sends. The session counts and drops the message."""
 
 
+class UnknownKeyError(ProtocolViolationError):
+    """A signature may be by a key of a roster version that this member lacks, so it accuses nobody."""
+
+
 def decode_peer_data(
     data: bytes | msgspec.Raw,
     decoder: "msgspec.msgpack.Decoder[Decoded]",

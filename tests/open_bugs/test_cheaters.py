@@ -1,32 +1,11 @@
-"""A cheating coordinator counts an expelled member, and a cheating dealer lowers the tolerated absence."""
+"""A cheating dealer lowers the tolerated absence."""
 
-from msgspec.structs import replace
-
-from peermean.protocol.chain.values import RosterItems
-from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
 from peermean.protocol.entry.input_dealing import InputDealing
 from peermean.testing.checked_network import CheckedNetwork
 from tests.open_bugs.support import parametrize_trigger, require_condition
-from tests.protocol.amendments.support import NEW_POLICY, Network
-from tests.protocol.amendments.test_coordinators import get_rules, stop_chains  # noqa: F401
 from tests.protocol.entry.test_cheaters import create_split_dealer
 
 DEALER = 1
-
-
-@parametrize_trigger(
-    "delay_seconds", MAX_LAG_SECONDS, 0, "voters insist on a later chain's expulsion after 5 s"
-)
-def test_voter_rejects_a_manifest_that_counts_an_expelled_member(stop_chains, delay_seconds):  # noqa: F811
-    network = Network()
-    network.submit_inputs(session_id := network.announce_session("1"))
-    network.amend_roster(policy=NEW_POLICY)
-    network.amend_roster(expelled=[network.get_name(11)])
-    stop_chains()
-    network.close_session(session_id)
-    network.run_for(1 + delay_seconds)
-    agenda = get_rules(network, member=0).build_agenda([bytes.fromhex(session_id)])
-    assert get_rules(network).derive_value(0, replace(agenda, roster_items=RosterItems())) is None
 
 
 @parametrize_trigger("false_count", 0, 22, "a false share is recovered only from 20 true ones")

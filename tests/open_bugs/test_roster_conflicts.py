@@ -1,11 +1,8 @@
-"""Roster changes that fork a node, delay a session, or return after a veto."""
+"""Roster changes that fork a node or delay a session."""
 
-from peermean.protocol.proposals.frames import Verdict
-from peermean.testing.proposal_network import ProposalNetwork
 from tests.open_bugs.support import MEMBER, parametrize_trigger
 from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
 from tests.protocol.amendments.test_counted_members import submit_again
-from tests.protocol.proposals.test_delegation import BOARD, advance_clocks, list_approvers
 
 
 @parametrize_trigger(
@@ -33,16 +30,3 @@ def test_open_session_of_an_older_version_does_not_delay_a_newer_one(absent_coun
     network.close_session(session_id)
     network.run_for(60)
     assert network.find_status(0, session_id).is_final
-
-
-@parametrize_trigger("is_repeated", False, True, "vetoes apply to one proposal, not to its change")
-def test_board_cannot_repeat_a_vetoed_change(is_repeated):
-    network = ProposalNetwork(24, board=BOARD)
-    proposal_id = network.propose_changes(1, suspended=["member-0009"])
-    network.give_verdicts(proposal_id, [2])
-    network.give_verdicts(proposal_id, [5, 6, 7], Verdict.VETO)
-    if is_repeated:
-        proposal_id = network.propose_changes(2, suspended=["member-0009"])
-        network.give_verdicts(proposal_id, [1])
-    advance_clocks(network, 48)
-    assert list_approvers(network, proposal_id) == [1, 2]

@@ -1,4 +1,4 @@
-"""What a thief can do with a replaced key, and with the keys, store or link of others."""
+"""What a thief can do with the keys, store or link of others."""
 
 from contextlib import closing
 
@@ -10,30 +10,8 @@ from tests.node.test_database import commit_values, read_values
 from tests.open_bugs.support import MEMBER, create_simulation, expect_failure, parametrize_trigger
 from tests.privacy.recording import Observer, Recording
 from tests.privacy.support import VICTIM, is_input_revealed
-from tests.protocol.amendments.support import MEMBERS, Network
-from tests.protocol.amendments.test_replaced_keys import change_key
 from tests.protocol.entry.support import OWNER, list_issuers, open_ready_session, record_type
 from tests.protocol.entry.test_prekeys import MEMBER_COUNT, get_bundles, select_holder
-
-ORGANIZER = 0
-
-
-@parametrize_trigger("relays", [], [5], "the key's signatures stay valid in the sessions of older versions")
-def test_replaced_key_of_an_organizer_closes_no_session(relays):
-    network = Network()
-    network.submit_inputs(session_id := network.announce_session("1"))
-    stolen_identity, stolen_disk = network.identities[ORGANIZER], dict(network.nodes[ORGANIZER].disk)
-    change_key(network, ORGANIZER, is_rotation=False)
-    for member in relays:  # A cheater that takes the frames of the replaced key, and spreads its close.
-        network.get_member(member)._admits_key = lambda identity: True
-    network.crash(ORGANIZER)
-    network.identities[ORGANIZER], network.nodes[ORGANIZER].disk = stolen_identity, stolen_disk
-    network.roster_directories[ORGANIZER] = [network.roster]
-    network.restart(ORGANIZER)
-    network.run_for(10)
-    network.close_session(session_id)
-    network.run_for(30)
-    assert {network.find_status(member, session_id).status for member in MEMBERS[1:]} == {"open"}
 
 
 @parametrize_trigger("key_count", 2, 3, "among 9 members, 3 hold enough share indexes of every shard")

@@ -114,8 +114,8 @@ def test_sealed_chain_takes_no_new_session_no_amendment_and_no_unfounded_item(st
         rules.derive_value(0, build_agenda(next_roster_id=bytes(32)))
 
 
-@pytest.mark.parametrize("earlier_version_count", [0, 1])
-def test_manifest_drops_exactly_the_expelled_members(stop_chains, earlier_version_count):
+@pytest.mark.parametrize(("earlier_version_count", "delay_seconds"), [(0, 0), (1, 0), (1, MAX_LAG_SECONDS)])
+def test_manifest_drops_exactly_the_expelled_members(stop_chains, earlier_version_count, delay_seconds):
     network = Network()
     network.submit_inputs(session_id := network.announce_session("1"))
     for _ in range(earlier_version_count):
@@ -123,7 +123,7 @@ def test_manifest_drops_exactly_the_expelled_members(stop_chains, earlier_versio
     network.amend_roster(expelled=[network.get_name(11)])
     stop_chains()
     network.close_session(session_id)
-    network.run_for(1 + earlier_version_count * MAX_LAG_SECONDS)
+    network.run_for(1 + delay_seconds)
     agenda = get_rules(network, member=0).build_agenda([bytes.fromhex(session_id)])
     for expelled in [], [10, 11], [11]:
         items = RosterItems(expelled=encode_bitmap([member in expelled for member in MEMBERS]))

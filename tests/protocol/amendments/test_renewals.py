@@ -1,5 +1,6 @@
 """Changes of the light members continue the chain, until an announcement needs them."""
 
+import pytest
 from msgspec.structs import replace
 
 from peermean.membership.amendments import RENEWAL, apply_amendment
@@ -65,3 +66,20 @@ def test_manifest_must_drop_a_light_member_that_its_own_chain_has_expelled():
     assert agenda.roster_items.expelled == encode_bitmap([False] * len(MEMBERS) + [True])
     assert rules.amendments.derive_state(agenda, None, 1, ()) is not None
     assert rules.amendments.derive_state(replace(agenda, roster_items=RosterItems()), None, 1, ()) is None
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_session_has_the_light_members_that_joined_before_its_announcement(is_cut_off):
+    network = Network()
+    if is_cut_off:
+        network.partition([1], MEMBERS)
+    network.amend_roster(added=[Identity.generate("a").describe_light_member()])
+    network.run_for(5)
+    network.wait_for_renewal(1)
+    network.run_for(5)
+    network.start_announcement("1", organizer=1)
+    network.heal()
+    network.run_for(60)
+    engines = network.get_member(0).engines
+    rosters = [item.services.roster for item in engines if item.lifecycle.registry.unfinished]
+    assert [roster.find_light_index("a") for roster in rosters] == [0]

@@ -206,3 +206,77 @@ def test_a_rotation_applies_after_a_weekend_without_a_quorum(network, has_rotate
         assert not network.get_component(20).list_amendments()
         _, proposal_id = propose_rotation(network, 7)
     assert network.wait_for_amendment().proposal.proposal_id == proposal_id
+
+
+def veto_suspension(network):
+    proposal_id = network.propose_changes(1, suspended=["member-0009"])
+    network.give_verdicts(proposal_id, [2])
+    network.give_verdicts(proposal_id, [5, 6, 7], Verdict.VETO)
+    return proposal_id
+
+
+@pytest.mark.parametrize("further_names", [[], ["member-0010"]])
+def test_board_cannot_repeat_a_vetoed_change(network, further_names):
+    veto_suspension(network)
+    proposal_id = network.propose_changes(2, suspended=["member-0009", *further_names])
+    network.give_verdicts(proposal_id, [1])
+    advance_clocks(network, 48)
+    assert list_approvers(network, proposal_id) == [1, 2]
+
+
+@pytest.mark.parametrize(("delay_days", "is_approved"), [(3, False), (31, True)])
+def test_vetoes_outlast_a_backdated_proposal_and_a_restart_for_30_days(network, delay_days, is_approved):
+    node = network.simulation.nodes[1]
+    node.clock_skew_seconds -= 29 * 86_400
+    first_id = network.propose_changes(1, suspended=["member-0009"])
+    node.clock_skew_seconds += 29 * 86_400
+    network.give_verdicts(first_id, [5, 6, 7], Verdict.VETO)
+    advance_clocks(network, 24 * delay_days)
+    assert first_id not in network.get_component(20).tallies
+    for member in network.members:
+        network.simulation.restart(member)
+    network.give_verdicts(network.propose_changes(2, suspended=["member-0009"]), [1])
+    advance_clocks(network, 48)
+    assert bool(network.get_component(20).list_amendments()) == is_approved
+
+
+@pytest.mark.parametrize("approver_count", [0, 1])
+def test_vetoer_ends_its_earlier_veto_with_an_approval(network, approver_count):
+    veto_suspension(network)
+    proposal_id = network.propose_changes(2, suspended=["member-0009"])
+    network.give_verdicts(proposal_id, [1, *[5][:approver_count]])
+    advance_clocks(network, 48)
+    assert bool(network.get_component(20).list_amendments()) == bool(approver_count)
+    assert {6, 7}.isdisjoint(list_approvers(network, proposal_id))
+
+
+def exceed_allowance(network):
+    """Return the ID of a proposal for the board, whose allowance another one has then used up."""
+    first, second = (Identity.generate(name).describe_light_member() for name in "ab")
+    proposal_id = network.propose_changes(3, added=[second])
+    network.give_verdicts(network.propose_changes(4, added=[first]), network.members)
+    network.install_amendment(network.wait_for_amendment())
+    assert network.get_component(0).tallies[proposal_id].needs_quorum()
+    return proposal_id
+
+
+@pytest.mark.parametrize("delay_seconds", [0, 10])
+def test_quorum_passes_an_addition_beyond_the_allowance_of_the_board(delay_seconds):
+    network = ProposalNetwork(10, board=["member-0001"])
+    proposal_id = exceed_allowance(network)
+    network.simulation.run_for(delay_seconds)
+    network.give_verdicts(proposal_id, network.members)
+    network.install_amendment(network.wait_for_amendment())
+    assert [member.name for member in network.roster.light_members] == ["a", "b"]
+
+
+def test_board_alone_passes_no_addition_beyond_its_allowance():
+    network = ProposalNetwork(10, board=["member-0001"])
+    network.give_verdicts(proposal_id := exceed_allowance(network), [1])
+    advance_clocks(network, 100)
+    component = network.get_component(0)
+    assert sorted(component.find_variant(component.tallies[proposal_id]).opinions[Verdict.APPROVAL]) == [1, 3]
+    assert not component.list_amendments()
+    network.give_verdicts(proposal_id, [3], Verdict.VETO)
+    network.simulation.run_for(3)
+    assert [tally.is_withdrawn for tally in component.tallies.values()] == [True, True]

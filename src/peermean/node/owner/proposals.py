@@ -112,9 +112,10 @@ class ProposalService:
         """An approval of an applied proposal succeeds, because more than a quorum may be asked for theirs."""
         found = await self._wait_for_proposal(id_prefix)
         if isinstance(found, Tally):
-            get_proposal_component(self._engines).give_verdict(found, verdict)
+            component = get_proposal_component(self._engines)
+            component.give_verdict(found, verdict)
             await self._wait_until_durable()
-            return self._describe_tally(found)
+            return self._describe_tally((found.needs_quorum() and component.find_variant(found)) or found)
         if verdict is Verdict.VETO:
             raise ConflictError(
                 f"cannot veto the proposal: roster version {found.roster_version} has applied it"
@@ -152,6 +153,9 @@ class ProposalService:
     def _describe_tally(self, tally: Tally) -> ProposalInfo:
         proposal, roster = tally.proposal, tally.roster
         changes, reason = tally.review_proposal()
+        if tally.needs_quorum():
+            variant_id = tally.variant.proposal_id.hex()[:PROPOSAL_ID_LENGTH]
+            reason = f"{reason}; its proposer's node repeats it as proposal {variant_id}, for a quorum"
         is_board, approvals = proposal.authority is Authority.BOARD, tally.opinions[Verdict.APPROVAL]
         return ProposalInfo(
             id=tally.proposal_id.hex()[:PROPOSAL_ID_LENGTH],

@@ -128,7 +128,21 @@ class AmendmentRules:
     def may_admit(self, record: SessionRecord) -> bool:
         if self.state.seal is not None:
             return record.session_id in self._reserved_ids
-        return not self._others.may_have_overlooked(record)
+        return not (self._others.may_have_overlooked(record) or self.has_missed_renewal(record))
+
+    def has_missed_renewal(self, record: SessionRecord) -> bool:
+        """Return whether the unadmitted session arrived long after a change of the light members.
+
+        Its organizer was cut off, or would have requested a renewal. The seal then overtakes the session.
+        """
+        needed_at = self._others.renewals.needed_at
+        return (
+            needed_at is not None
+            and record.announced_at > needed_at + MAX_LAG_SECONDS
+            and record.session_id not in self._admitted_ids
+            and self.state.gap is None
+            and self.needs_renewal()
+        )
 
     def is_overtaken(self, record: SessionRecord) -> bool:
         return (
@@ -283,15 +297,12 @@ class AmendmentRules:
         return self._others.find_expelled_mask(None if self.state.seal else self._version)
 
     def _can_confirm_expulsions(self, agenda: Agenda) -> bool:
-        """A coordinator may lack an expulsion by a later chain for `MAX_LAG_SECONDS`."""
+        """A coordinator that lacks an expulsion by a later chain loses its view."""
         expelled = decode_expelled(agenda.roster_items, self._services.roster.total_member_count)
         if not agenda.closed_ids:
             return not expelled.any()
         decided_version = self._version + (self.state.seal is not None)
-        required = self._others.find_expelled_mask(decided_version)
-        if self.state.seal is not None:
-            required |= self._others.find_expelled_mask(min_age_seconds=MAX_LAG_SECONDS)
-        is_valid = not (required & ~expelled).any() and not (expelled & ~self._find_expelled_mask()).any()
+        is_valid = np.array_equal(expelled, self._find_expelled_mask())
         return is_valid and decided_version in self._lineage.rosters
 
     def _can_confirm_items(self, agenda: Agenda) -> bool:
@@ -321,7 +332,7 @@ class AmendmentRules:
         ):
             raise ProtocolViolationError("the seal reserves a session twice, or one that has started")
         records = list(map(self._registry.get_record, items.reserved_ids))
-        if not all(record is not None and self.may_admit(record) for record in records):
+        if not all(record and not self._others.may_have_overlooked(record) for record in records):
             return None
         # Otherwise a coordinator could void the sessions of its rivals.
         required_ids = self._list_reservable_ids(agenda, MAX_LAG_SECONDS)

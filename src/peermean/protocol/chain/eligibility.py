@@ -97,6 +97,10 @@ class Eligibility:
             if record is None or not cancellation.is_cancellation:
                 return False
             verify_close(roster, record.organizer, cancellation, self._lineage)
+            signed = cancellation.compute_statement(), cancellation.signature
+            is_replaced = self._lineage and self._lineage.is_key_replaced(roster, record.organizer, *signed)
+            if is_replaced and record.signed_cancellation is None:  # See `close_flood`.
+                return False
         return True
 
     def are_histories_current(self, record: SessionRecord, history_ids: Sequence[bytes]) -> bool:

@@ -38,8 +38,8 @@ class OtherChains:
         self._on_change = on_change
         self._first_times: dict[object, float] = {}
         self._timer_keys: set[tuple[object, float]] = set()
-        self._expulsions: dict[int, tuple[int, float]] = {}
-        """Per expelled member, that version and the monotonic time since which this process knows that."""
+        self._expulsions: dict[int, int] = {}
+        """Per expelled member, the version that has expelled it."""
         self._checked_version = self._roster.version
 
     def measure_known_seconds(self, key: object) -> float:
@@ -79,19 +79,16 @@ class OtherChains:
         later_chains = self._lineage.iterate_later_chains(self._roster.version)
         return any(chain.has_period(record.compute_period_digest()) for _, chain in later_chains)
 
-    def find_expelled_mask(self, last_version: int | None = None, min_age_seconds: float = 0.0) -> MemberMask:
+    def find_expelled_mask(self, last_version: int | None = None) -> MemberMask:
         """Return the members that a later version up to `last_version` has expelled."""
-        now_seconds = self.services.host.get_monotonic_seconds()
         while roster := self._lineage.rosters.get(self._checked_version + 1):
             self._checked_version, names = roster.version, roster.draft.map_records()
             for index, member in enumerate(self._roster.all_members):
                 if member.name not in names:
-                    self._expulsions.setdefault(index, (roster.version, now_seconds))
+                    self._expulsions.setdefault(index, roster.version)
         mask = np.zeros(self._roster.total_member_count, np.bool_)
-        for index, (version, known_at_seconds) in self._expulsions.items():
-            mask[index] = (
-                version <= (last_version or version) and now_seconds - known_at_seconds >= min_age_seconds
-            )
+        for index, version in self._expulsions.items():
+            mask[index] = version <= (last_version or version)
         return mask
 
     def is_abandoned(self, record: SessionRecord) -> bool:

@@ -27,6 +27,8 @@ class RenewalRequests(Component):
         self.is_requested = False
         self.needs_renewal: Callable[[], bool] = bool
         """The chain replaces it."""
+        self.needed_at: float | None = None
+        """The Unix time since which this process knows that `needs_renewal` is true."""
         self._on_request = on_request
 
     def get_frame_handlers(self) -> FrameHandlers:
@@ -37,6 +39,10 @@ class RenewalRequests(Component):
             self.is_requested = True
             self.handle_round()
             self._on_request()
+
+    def update_needed_time(self) -> None:
+        if self.needed_at is None and self.needs_renewal():
+            self.needed_at = self.services.host.get_unix_seconds()
 
     def handle_round(self) -> None:
         if self.is_requested and self.needs_renewal():

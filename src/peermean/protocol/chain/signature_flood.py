@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from peermean.crypto.signatures import verify_signature
-from peermean.decoding import ProtocolViolationError
+from peermean.decoding import ProtocolViolationError, UnknownKeyError
 from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
@@ -112,7 +112,7 @@ class SignatureFlood(Component, ABC):
                 )
             ):
                 state.is_muted = True
-                raise ProtocolViolationError(f"the statement of member {member} is not signed by it")
+                raise UnknownKeyError(f"the statement of member {member} is not signed by it")
 
     def _handle_signatures(self, peer: int, frame: SignatureFrame) -> None:
         state = self._get_neighbor_state(peer)

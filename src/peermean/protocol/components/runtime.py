@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from peermean.decoding import ProtocolViolationError, decode_peer_data
+from peermean.decoding import ProtocolViolationError, UnknownKeyError, decode_peer_data
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.components.component import Component, FrameHandler, FrameHandlers
@@ -244,7 +244,7 @@ class Runtime:
                     self._count_request(peer)
                 self._control_handlers[frame_type](peer, frame)
         except ProtocolViolationError as error:
-            if handled_type in self._component_types:
+            if handled_type in self._component_types and not isinstance(error, UnknownKeyError):
                 self.services.record_observation(peer, str(error))
             raise
         except Exception as error:

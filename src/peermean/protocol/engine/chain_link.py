@@ -57,7 +57,7 @@ class ChainLink(Component):
         self._lineage.chains[self._roster.version] = self
         chain.others.renewals.needs_renewal = lambda: chain.head.agreement.rules.amendments.needs_renewal()
         chain.decision_listeners.append(self._handle_decision)
-        chain.update_listeners.append(self._update_summary)
+        chain.update_listeners += self._update_summary, self._check_renewal
         chain.finish_listeners.append(self._handle_session_finished)
 
     @property
@@ -168,6 +168,12 @@ class ChainLink(Component):
             and not self._lineage.list_later_keys(self._roster, own_index)
         )
 
+    def _check_renewal(self) -> None:
+        renewals, rules = self._chain.others.renewals, self._chain.head.agreement.rules.amendments
+        renewals.update_needed_time()
+        if renewals.needed_at and any(map(rules.has_missed_renewal, self._registry.unfinished.values())):
+            renewals.request_renewal()
+
     def _update_summary(self) -> None:
         """A version that the chain has decided always has a seal, so its summary waits for that."""
         lineage, others = self._lineage, self._chain.others
@@ -175,7 +181,6 @@ class ChainLink(Component):
             return
         if self.is_retired:
             return
-        others.find_expelled_mask()  # It notes since when each expulsion is known.
         stored = others.find_own_summary()
         if self._chain.succession.seal is None and (
             lineage.rosters[next_version].document.decision

@@ -32,7 +32,7 @@ from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.services import Services
-from peermean.protocol.sessions.announcement import Announcement, sign_close, verify_close
+from peermean.protocol.sessions.announcement import Announcement, verify_close
 from peermean.protocol.sessions.backfill import MIN_SKIPPED_COUNT, Backfill
 from peermean.protocol.sessions.catch_up import CatchUp
 from peermean.protocol.sessions.close_flood import CloseFlood
@@ -169,12 +169,42 @@ class SessionLifecycle:
         """A close that precedes its announcement is dropped. The next inventory asks for it again."""
         self.inventory.interrupt_grouping()
         records = map(self.registry.unfinished.get, close.session_ids)
-        if records_to_close := [record for record in records if record and _needs_close(record, close)]:
-            organizer = records_to_close[0].organizer
-            verify_close(self._services.roster, organizer, close, self._services.lineage)
-            self._close_flood.forward_close(close, organizer, peer)
-            for record in records_to_close:
-                self._apply_close(record, close)
+        records_to_close = [record for record in records if record and self._needs_close(record, close)]
+        if not records_to_close:
+            return
+        organizer, flood = records_to_close[0].organizer, self._close_flood
+        verify_close(self._services.roster, organizer, close, self._services.lineage)
+        if flood.is_key_replaced(organizer, close):
+            records_to_close = [
+                record
+                for record in records_to_close
+                if _get_stored_close(record, close) is None and flood.add_attester(peer, record, close)
+            ]
+        if records_to_close:
+            flood.forward_close(close, organizer, peer)
+        for record in records_to_close:
+            self._apply_close(record, close)
+
+    def _needs_close(self, record: SessionRecord, close: Close) -> bool:
+        if isinstance(close, JointClose) and close.organizer != record.organizer:
+            return False
+        if close.is_cancellation and bool(close.denial) != record.is_half_opened:
+            return False
+        stored = _get_stored_close(record, close)
+        return stored is None or (
+            stored != close and self._close_flood.is_key_replaced(record.organizer, stored)
+        )
+
+    def _sign_closes_again(self) -> None:
+        """Sign this organizer's closes and cancellations with its newest key; see `close_flood`."""
+        flood, own_index = self._close_flood, self._services.own_index
+        for record in [item for item in self.registry.unfinished.values() if item.organizer == own_index]:
+            for stored in filter(None, (record.signed_close, record.signed_cancellation)):
+                unsigned = Close(record.session_id, stored.is_cancellation, denial=stored.denial)
+                if flood.is_key_replaced(own_index, stored) and not flood.is_key_replaced(
+                    own_index, flood.sign_close(unsigned)
+                ):
+                    self._publish_close(record, unsigned)
 
     def handle_joint_close(self, peer: int, close: JointClose) -> None:
         if close.is_cancellation or close.denial or set(map(len, close.session_ids)) != {DIGEST_SIZE}:
@@ -189,7 +219,7 @@ class SessionLifecycle:
         self._publish_close(record, Close(record.session_id, is_cancellation=True, denial=denial))
 
     def _publish_close(self, record: SessionRecord, unsigned: Close) -> None:
-        close = sign_close(self._services.identity, unsigned)
+        close = self._close_flood.sign_close(unsigned)
         self._apply_close(record, close)
         self._close_flood.publish_close(close)
 
@@ -298,6 +328,7 @@ class SessionLifecycle:
             self.history_exchange.retry_fetches,
             self.outcome_poll.handle_round,
             self.history_scheduler.resume_histories,  # An outcome may have been damaged at the start.
+            self._sign_closes_again,
         )
         for index, step in enumerate(steps):
             scope = "maintenance", (self._services.roster.roster_id, index)
@@ -408,6 +439,7 @@ class SessionLifecycle:
         self.chain.inputs.finish_session(record)  # Before the outcome settles the locks.
         self._settle_outcome(record, verified, part)
         self._deadlines.remove_session(record.session_id)
+        self._close_flood.remove_session(record.session_id)
         self.chain.handle_session_finished(record.session_id)
         self._run_when_durable(self._store_finish_time, record.session_id)
 
@@ -453,9 +485,5 @@ class SessionLifecycle:
                 self._services.host.send_frame(neighbor, frame)
 
 
-def _needs_close(record: SessionRecord, close: Close) -> bool:
-    if isinstance(close, JointClose) and close.organizer != record.organizer:
-        return False
-    if close.is_cancellation:
-        return record.signed_cancellation is None and bool(close.denial) == record.is_half_opened
-    return record.signed_close is None
+def _get_stored_close(record: SessionRecord, close: Close) -> Close | None:
+    return record.signed_cancellation if close.is_cancellation else record.signed_close

@@ -6,7 +6,7 @@ A refused share is sent again, or its offset goes to 6 verifiers. Nothing is che
 from functools import partial
 
 from peermean.crypto.sharing.commitment import Role
-from peermean.decoding import ProtocolViolationError
+from peermean.decoding import ProtocolViolationError, UnknownKeyError
 from peermean.protocol.components.component import FrameHandler
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS
@@ -68,7 +68,7 @@ class EarlyShares:
         services = self._context.services
         if services.roster.is_light(dealer):
             services.counters["light_protocol_violations"] += 1
-        else:
+        elif not isinstance(error, UnknownKeyError):
             services.counters["protocol_violations"] += 1
             services.record_observation(dealer, str(error))
 

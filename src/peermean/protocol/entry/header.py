@@ -11,7 +11,7 @@ from peermean.crypto.proof_parameters import MAX_OUTPUT_LENGTH
 from peermean.crypto.sharing.commitment import Commitment, Role, SharingContext
 from peermean.crypto.sharing.fingerprints import Sharing, Statement
 from peermean.crypto.signatures import SIGNATURE_SIZE, verify_signature
-from peermean.decoding import ProtocolViolationError
+from peermean.decoding import ProtocolViolationError, UnknownKeyError
 from peermean.membership.roster import Roster
 from peermean.membership.shards import LANE_MASK_SHARD_INDEX
 from peermean.protocol.entry.certificates import verify_group_certificate
@@ -201,6 +201,8 @@ class RosterValidator:
         if self._lineage is None or self._roster.is_light(member):
             listed_key = self._roster.all_members[member].signing_key
             return key_generation == 0 and verify_signature(listed_key, statement, signature)
+        if key_generation > self._lineage.latest.version:
+            raise UnknownKeyError(f"member {member} has signed with a key of roster version {key_generation}")
         key = self._lineage.find_signing_key(self._roster, member, key_generation)
         return key is not None and verify_signature(key, statement, signature)
 

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple, Protocol
 
+from peermean.crypto.signatures import verify_signature
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.lineage.succession import starts_chain
@@ -144,8 +145,14 @@ class Lineage:
 
     def list_later_keys(self, roster: Roster, member: int) -> dict[int, bytes]:
         """Return the keys of `member` after that in `roster`, by generation."""
-        keys = {version: self.find_signing_key(roster, member, version) for version in self.rosters}
+        versions = range(roster.version + 1, self.latest.version + 1)
+        keys = {version: self.find_signing_key(roster, member, version) for version in versions}
         return {version: key for version, key in keys.items() if key is not None}
+
+    def is_key_replaced(self, roster: Roster, member: int, statement: bytes, signature: bytes) -> bool:
+        """Return whether the verified `signature` of `member` is by another key than its newest one."""
+        later_keys = list(self.list_later_keys(roster, member).values())
+        return bool(later_keys) and not verify_signature(later_keys[-1], statement, signature)
 
     def select_writer(self, roster: Roster, identity: Identity) -> tuple[Identity, int]:
         """Return the member's newest keys for the sessions of `roster`, and their generation."""

@@ -52,6 +52,7 @@ class ProposalComponent(Component):
         if self._is_stopped:
             return
         self._pool.storage.restore_archived_keys()
+        self._pool.veto_history.load_vetoes()
         for proposal in list(self._pool.storage.list_proposals()):
             if self._pool.is_void(proposal):
                 self._pool.remove_proposal(proposal.proposal_id)
@@ -117,18 +118,22 @@ class ProposalComponent(Component):
 
     def give_verdict(self, tally: Tally, verdict: Verdict) -> None:
         """Sign the owner's approval or veto. An approval is final, except that a proposer can withdraw."""
-        if verdict is Verdict.APPROVAL:
-            if (
-                reason := "its proposer has withdrawn it"
-                if tally.is_withdrawn
-                else tally.review_proposal()[1]
-            ):
-                raise ConflictError(f"cannot approve the proposal: {reason}")
-        elif tally.certificate is not None:
-            raise ConflictError("cannot veto the proposal: a quorum has approved it")
-        self._pool.storage.write_own_verdict(tally, verdict)
-        self._sign_opinion(tally, verdict)
-        self._advance_tally(tally)
+        if verdict is Verdict.VETO:
+            if tally.certificate is not None:
+                raise ConflictError("cannot veto the proposal: a quorum has approved it")
+        elif tally.is_withdrawn:
+            raise ConflictError("cannot approve the proposal: its proposer has withdrawn it")
+        elif (reason := tally.review_proposal()[1]) and not tally.needs_quorum():
+            raise ConflictError(f"cannot approve the proposal: {reason}")
+        for item in filter(None, (tally, self.find_variant(tally))):
+            self._pool.storage.write_own_verdict(item, verdict)
+            self._sign_opinion(item, verdict)
+            self._advance_tally(item)
+
+    def find_variant(self, tally: Tally) -> Tally | None:
+        """Return the tally of `tally.variant`. An operator's verdict on either one applies to both."""
+        is_rotation = tally.proposal.authority is Authority.OWN_KEY
+        return None if is_rotation else self.tallies.get(tally.variant.proposal_id)
 
     def handle_round(self) -> None:
         if self._is_stopped:
@@ -145,6 +150,8 @@ class ProposalComponent(Component):
                 if applies and self._is_approval_due(tally) and self._veto_check.has_all_vetoes(tally):
                     self._sign_opinion(tally, Verdict.APPROVAL)
                     self._advance_tally(tally)
+                elif self._may_propose_variant(tally) and tally.needs_quorum():
+                    self._propose_variant(tally)
         self._sign_seed()
 
     def handle_link_loss(self, peer: int) -> None:
@@ -163,12 +170,29 @@ class ProposalComponent(Component):
             tally.proposal = sign_proposal(proposal, identity)
         if tally.proposal.is_signed(self.roster):
             self.tallies[tally.proposal_id] = tally
+            self._pool.veto_history.apply_vetoes(tally)
             self._restore_own_opinion(tally)
             self._advance_tally(tally)
         elif tally.veto_period_started_at is not None:  # It is not listed until its proposer signs it again.
             self._pool.storage.write_veto_period_start(tally, None)
 
+    def _may_propose_variant(self, tally: Tally) -> bool:
+        return (
+            tally.proposal.authority is Authority.BOARD
+            and tally.proposal.proposer == self.services.identity.name
+            and tally.own_verdict is Verdict.APPROVAL
+            and self.find_variant(tally) is None
+        )
+
+    def _propose_variant(self, tally: Tally) -> None:
+        """The nodes' own approvals for the board must not pass its limits, so the quorum signs another ID."""
+        if self._pool.has_quota(proposal := sign_proposal(tally.variant, self.services.identity)):
+            self.give_verdict(self._pool.add_proposal(proposal, self.services.own_index), Verdict.APPROVAL)
+
     def _restore_own_opinion(self, tally: Tally) -> None:
+        variant = self.find_variant(tally) if tally.proposal.authority is Authority.MEMBERS else None
+        if tally.own_verdict is None and variant is not None and variant.own_verdict is not None:
+            self._pool.storage.write_own_verdict(tally, variant.own_verdict)
         if tally.own_verdict is not None:
             self._sign_opinion(tally, tally.own_verdict)
 
@@ -227,15 +251,17 @@ class ProposalComponent(Component):
             self._pool.storage.write_veto_period_start(tally, started_at)
 
     def _get_review_priority(self, tally: Tally) -> int:
-        """Return 3 for a due approval, 2 to start a veto period, 1 to check a running one, and else 0."""
+        """Return 3 for a due approval, 2 to start a veto period, 1 for another check, and else 0."""
         if self._is_approval_due(tally):
             return 3
         if tally.certificate or tally.is_withdrawn or is_vetoed(tally) or not has_board_approval(tally):
-            return 0
+            return int(self._may_propose_variant(tally))
         return 2 if tally.veto_period_started_at is None else 1
 
     def _is_approval_due(self, tally: Tally) -> bool:
         if tally.certificate or any(self.services.own_index in item for item in tally.opinions.values()):
+            return False
+        if self.services.identity.name in tally.earlier_vetoers:
             return False
         now_seconds = self.services.host.get_unix_seconds()
         approval_time = find_approval_time(tally, now_seconds)

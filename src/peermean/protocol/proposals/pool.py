@@ -13,6 +13,7 @@ from peermean.protocol.proposals.frames import Opinion, ProposalUpdate, Verdict
 from peermean.protocol.proposals.gossip import CERTIFICATE, PROPOSAL, SEED, ProposalGossip
 from peermean.protocol.proposals.storage import ProposalStorage
 from peermean.protocol.proposals.tally import Tally
+from peermean.protocol.proposals.veto_history import VetoHistory
 from peermean.protocol.services import Services
 
 MAX_CLOCK_SKEW_SECONDS = 600
@@ -29,6 +30,7 @@ class ProposalPool:
         self.roster = services.roster
         self.tallies: dict[bytes, Tally] = {}
         self.storage = ProposalStorage(services.host)
+        self.veto_history = VetoHistory(services.host)
         self.gossip = ProposalGossip(services, self.tallies)
         self._host = services.host
 
@@ -79,6 +81,7 @@ class ProposalPool:
 
     def add_proposal(self, proposal: Proposal, sender: int) -> Tally:
         tally = self.tallies[proposal.proposal_id] = self.storage.load_tally(self.roster, proposal)
+        self.veto_history.apply_vetoes(tally)
         self.storage.write_proposal(proposal)
         self.gossip.add_news(tally, PROPOSAL, sender)
         return tally
@@ -90,6 +93,8 @@ class ProposalPool:
     def add_opinion(self, tally: Tally, index: int, opinion: Opinion, sender: int) -> None:
         tally.opinions[opinion.verdict][index] = opinion
         self.storage.write_opinion(tally, index, opinion)
+        if opinion.verdict is Verdict.VETO:
+            self.veto_history.add_veto(tally, self.roster.members[index].name, self.tallies.values())
         self.gossip.add_news(tally, (opinion.verdict, index), sender)
 
     def add_certificate(self, tally: Tally, certificate: QuorumCertificate, sender: int) -> None:

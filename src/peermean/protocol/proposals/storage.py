@@ -18,6 +18,7 @@ _PROPOSAL_PREFIX = f"{LOCK_PREFIX}proposal/"
 _DETAIL_PREFIX = f"{LOCK_PREFIX}proposal-detail/"
 PROPOSAL_KEY_PREFIXES = _PROPOSAL_PREFIX, _DETAIL_PREFIX
 """These keys must stay in the store's log, so that an unreadable archive fails no frame's handler."""
+VETO_HISTORY_PREFIX = f"{_DETAIL_PREFIX}vetoes/"
 _VETO_PERIOD_NAME = "veto-period-start"
 
 

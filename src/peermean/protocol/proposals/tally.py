@@ -1,14 +1,16 @@
 """One pending proposal and the verified signatures that a member has collected for it."""
 
 from dataclasses import dataclass, field
+from functools import cached_property
 
 import numpy as np
+from msgspec.structs import replace
 
 from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.errors import InvalidInputError
 from peermean.membership.amendments import Amendment, list_seed_sets
 from peermean.membership.descriptions import describe_changes
-from peermean.membership.proposals import Proposal, apply_proposal
+from peermean.membership.proposals import Authority, Proposal, apply_proposal
 from peermean.membership.roster import Roster
 from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap
 from peermean.protocol.proposals.frames import Holding, Opinion, Verdict
@@ -35,6 +37,8 @@ class Tally:
         """Set once this process has seen the end of the veto period."""
         self.own_verdict: Verdict | None = None
         """The operator's latest one. An approval by the node alone is none."""
+        self.earlier_vetoers: set[str] = set()
+        """The members that have vetoed another proposal with one of these subjects; see `veto_history`."""
         self._invalid_voters: set[int] = set()
         self.set_roster(roster)
 
@@ -43,6 +47,7 @@ class Tally:
         self.roster = roster
         self.seeds: dict[int, bytes] = {}
         self._review: tuple[list[str], str | None] | None = None
+        self._needs_quorum: bool | None = None
 
     @property
     def is_reviewed(self) -> bool:
@@ -63,6 +68,20 @@ class Tally:
                 self._review = [], str(error)
         return self._review
 
+    @cached_property
+    def variant(self) -> Proposal:
+        """The unsigned proposal with the authority of the members in place of the board's, or the reverse."""
+        authority = Authority.MEMBERS if self.proposal.authority is Authority.BOARD else Authority.BOARD
+        return replace(self.proposal, authority=authority, signature=b"")
+
+    def needs_quorum(self) -> bool:
+        """Return whether only the board's limits block the proposal, so that its `variant` applies."""
+        if self.proposal.authority is not Authority.BOARD or self.review_proposal()[1] is None:
+            return False
+        if self._needs_quorum is None:
+            self._needs_quorum = Tally(self.roster, self.variant).review_proposal()[1] is None
+        return self._needs_quorum
+
     def list_names(self, verdict: Verdict) -> set[str]:
         return {self.roster.members[index].name for index in self.opinions[verdict]}
 
@@ -71,8 +90,12 @@ class Tally:
         return sum(self.roster.get_index(name) in self.opinions[Verdict.APPROVAL] for name in board)
 
     def list_vetoers(self) -> list[str]:
-        """A member has no veto against its own suspension."""
-        return sorted(self.list_names(Verdict.VETO).difference(self.proposal.suspended))
+        """A member has no veto against its own suspension. Its approval ends an earlier veto."""
+        names, approvals = self.list_names(Verdict.VETO), self.opinions[Verdict.APPROVAL]
+        for name in self.earlier_vetoers:
+            if (index := self.roster.find_index(name)) is not None and index not in approvals:
+                names.add(name)
+        return sorted(names.difference(self.proposal.suspended))
 
     def create_certificate(self) -> QuorumCertificate | None:
         """Return the sum of the approvals, if those with valid votes are a quorum."""
