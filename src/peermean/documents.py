@@ -1,5 +1,6 @@
 """Durable files and directories, and the typed JSON of keys, join requests, drafts, approvals and rosters."""
 
+import errno
 import os
 import tempfile
 from pathlib import Path
@@ -7,18 +8,29 @@ from typing import TypeVar
 
 import msgspec
 
-from peermean.errors import InvalidInputError
+from peermean.errors import InvalidInputError, UnavailableError
 
 Document = TypeVar("Document")
+
+_TRANSIENT_ERRNOS = (errno.EIO, errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ESTALE, errno.ETIMEDOUT)
+
+
+def read_text(path: Path, description: str) -> str:
+    """Read UTF-8, with or without a byte order mark. Raise UnavailableError if a retry may succeed."""
+    try:
+        return path.read_bytes().decode("utf-8-sig")
+    except OSError as error:
+        error_class = UnavailableError if error.errno in _TRANSIENT_ERRNOS else InvalidInputError
+        raise error_class(f"cannot read {description} {path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise InvalidInputError(f"cannot read {description} {path}: it is not text in UTF-8") from error
 
 
 def load_document(path: Path, document_type: type[Document], description: str) -> Document:
     """Read `path`. `description` names the expected kind of file in error messages."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=document_type)
-    except OSError as error:
-        raise InvalidInputError(f"cannot read the {description} {path}: {error.strerror}") from error
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        return msgspec.json.decode(read_text(path, f"the {description}"), type=document_type)
+    except (msgspec.DecodeError, RecursionError) as error:
         raise InvalidInputError(f"{path} is not a valid {description}: {error}") from error
 
 

@@ -31,3 +31,7 @@ class LimitExceededError(PeermeanError):
 
 class UnavailableError(PeermeanError):
     """The node cannot serve the request now; a retry may succeed."""
+
+
+class CertificateMismatchError(UnavailableError):
+    """The node's API presents another certificate than the one that the client trusts."""

@@ -153,12 +153,17 @@ def test_deeply_nested_roster_file_is_only_reported(tmp_path):
     assert (len(watcher.rosters), list(watcher.errors)) == (1, [roster_file.name])
 
 
-def test_doctor_reports_that_it_cannot_write_a_temporary_file(tmp_path, monkeypatch):
+def test_doctor_needs_no_temporary_directory(tmp_path, monkeypatch):
     config_file = tmp_path / "m0" / "peermean.toml"
     save_config(replace(load_config(config_file), api_address="127.0.0.1:0"), config_file)
+
+    def list_findings():
+        findings = diagnose_member(config_file, timeout_seconds=1, probes_all_members=False)
+        return [(finding.code, finding.subject) for finding in findings]
+
+    expected = list_findings()
     monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "missing"))
-    finding = diagnose_member(config_file, timeout_seconds=1, probes_all_members=False)[-1]
-    assert (finding.code, finding.subject) == ("disk-error", "peers")
+    assert list_findings() == expected
 
 
 @pytest.mark.parametrize("is_missing", [True, False])

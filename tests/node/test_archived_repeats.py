@@ -44,7 +44,7 @@ def write_summaries(store, seeds):
 
 
 def create_search(store):
-    return RepeatSearch(NodeHost(mock.Mock(roster_id=b""), store, mock.Mock(), None))
+    return RepeatSearch(NodeHost(mock.Mock(roster_id=b""), store, mock.Mock(), None, None))
 
 
 async def archive_summaries(store):

@@ -28,7 +28,7 @@ from peermean.api.config import NodeConfig
 from peermean.api.documents import Health, NodeInfo
 from peermean.api.monitoring import MAX_CLOCK_OFFSET_SECONDS, Alert, LinkedMember, describe_clock_offset
 from peermean.client import Client
-from peermean.errors import PeermeanError, UnavailableError
+from peermean.errors import CertificateMismatchError, PeermeanError, UnavailableError
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
 from peermean.membership.roster import FAULT_BOUND, Roster
@@ -85,6 +85,8 @@ def diagnose_member(
             with contextlib.suppress(UnavailableError):  # A starting node has not loaded its sessions.
                 findings += map(describe_alert, client.list_alerts())
         neighbor_health = node.neighbors
+    except CertificateMismatchError as error:
+        findings.append(Finding("error", "api-certificate", "node", str(error)))
     except PeermeanError as error:
         findings.append(Finding("error", "node-down", "node", str(error)))
     try:
@@ -95,12 +97,9 @@ def diagnose_member(
     if roster is not None and is_listed(roster, member.identity):
         findings += describe_risks(roster)
         linked = request_linked_members(member, timeout_seconds) if probes_all_members else None
-        try:
-            findings += asyncio.run(
-                check_peers(roster, member.identity, timeout_seconds, linked, neighbor_health)
-            )
-        except OSError as error:  # Loading the TLS key needs a temporary file.
-            findings.append(Finding("error", "disk-error", "peers", f"cannot probe the peers: {error}"))
+        findings += asyncio.run(
+            check_peers(roster, member.identity, timeout_seconds, linked, neighbor_health)
+        )
     return findings
 
 

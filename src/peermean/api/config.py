@@ -12,7 +12,7 @@ import msgspec
 
 from peermean.addresses import parse_address
 from peermean.api.monitoring import AlertKind
-from peermean.documents import write_file_atomically
+from peermean.documents import read_text, write_file_atomically
 from peermean.errors import InvalidInputError
 from peermean.files.options import ReadOptions
 
@@ -163,11 +163,10 @@ def load_config(path: Path) -> NodeConfig:
         except RuntimeError as error:
             raise ValueError(f"the home directory in {value!r} is unknown") from error
 
+    text = read_text(path, "configuration file")
     try:
-        return msgspec.toml.decode(path.read_bytes(), type=NodeConfig, dec_hook=decode_path)
-    except OSError as error:
-        raise InvalidInputError(f"cannot read configuration file {path}: {error.strerror}") from error
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InvalidInputError) as error:
+        return msgspec.toml.decode(text, type=NodeConfig, dec_hook=decode_path)
+    except (msgspec.DecodeError, RecursionError, InvalidInputError) as error:
         raise InvalidInputError(f"invalid configuration file {path}: {error}") from error
 
 

@@ -13,7 +13,7 @@ import msgspec
 
 from peermean.api.config import generate_token
 from peermean.documents import create_directory, load_document, save_document, sync_directory
-from peermean.errors import ConflictError, InvalidInputError, NotFoundError
+from peermean.errors import ConflictError, InvalidInputError, NotFoundError, PeermeanError
 
 Role = Literal["metrics", "viewer", "submitter", "admin"]
 ROLES: tuple[Role, ...] = get_args(Role)
@@ -79,5 +79,5 @@ def _read_token(path: Path) -> TokenInfo | None:
     """A file that is unreadable or damaged grants nothing."""
     try:
         return load_document(path, TokenInfo, "token file")
-    except InvalidInputError:
+    except PeermeanError:
         return None

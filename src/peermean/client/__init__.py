@@ -177,8 +177,9 @@ class Client(Connection):
         """Submit a convex curve for each served lane: a function of the price, or (price, cost) points."""
         from peermean.statistics.curves import tabulate_curves
 
-        submission = tabulate_curves(self.get_spec(session_id), curves)
-        return self.submit_input(session_id, submission, allow_repeat, approve_terms)
+        with self._date_requests() as client:
+            submission = tabulate_curves(client.get_spec(session_id), curves)
+            return client.submit_input(session_id, submission, allow_repeat, approve_terms)
 
     def submit_fleet(
         self,
@@ -189,8 +190,9 @@ class Client(Connection):
         approve_terms: bool = False,
     ) -> SubmissionReceipt:
         """Submit to a profit session. With `linked_cost`, pass that to `wait_for_prices` afterward."""
-        submission = fleet.create_submission(self.get_spec(session_id), linked_cost)
-        return self.submit_input(session_id, submission, allow_repeat, approve_terms)
+        with self._date_requests() as client:
+            submission = fleet.create_submission(client.get_spec(session_id), linked_cost)
+            return client.submit_input(session_id, submission, allow_repeat, approve_terms)
 
     def preview_file(
         self,

@@ -1,10 +1,12 @@
 """The HTTP connection of a client: its TLS context, its error classes and its deadlines."""
 
+import contextlib
+import copy
 import functools
 import math
 import ssl
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future
 from contextvars import ContextVar
 from http import HTTPStatus
@@ -24,6 +26,7 @@ from peermean.api.documents import (
 from peermean.api.interruption import run_on_thread
 from peermean.api.request_age import REQUEST_AGE_HEADER, RequestAgeTracer, format_request_age
 from peermean.errors import (
+    CertificateMismatchError,
     ForbiddenError,
     InvalidInputError,
     NotFoundError,
@@ -40,6 +43,8 @@ _RESPONSE_TIMEOUT_SECONDS = 2.0
 """How long after the deadline of a wait the response to its last request may arrive."""
 _MAX_CONCURRENT_REQUESTS = 64
 _BINARY_MEDIA_TYPE = "application/octet-stream"
+_SINGLE_REQUEST_HEADERS = {"Connection": "close"}
+"""A node dates only the first request of a connection precisely."""
 _request_deadline = ContextVar("request_deadline", default=math.inf)
 _ERROR_CLASSES: dict[int, type[PeermeanError]] = {
     **{status: error_class for error_class, status in ERROR_STATUSES.items()},
@@ -78,7 +83,10 @@ class Connection:
         certificate_file: str | PathLike[str] | None = None,
         transport: httpx.BaseTransport | None = None,
     ) -> None:
+        if not (token := token.strip()).isprintable():  # The HTTP library's error would quote it.
+            raise InvalidInputError("token must not contain a control character")
         self.api_url = api_url
+        self._certificate_file = certificate_file
         self._timeout_seconds = timeout_seconds
         self._light_transport: LightTransport | None = None
         self._command_start_seconds: float | None = None
@@ -119,8 +127,19 @@ class Connection:
         start_seconds = time.monotonic()
         connection = cls.from_config(path)
         connection._command_start_seconds = start_seconds
-        connection._http.headers["Connection"] = "close"  # A node dates only a first request precisely.
+        connection._http.headers.update(_SINGLE_REQUEST_HEADERS)
         return connection
+
+    @contextlib.contextmanager
+    def _date_requests(self) -> Iterator[Self]:
+        """Yield a copy whose submissions date from now, for a call that waits for the node before one."""
+        dated = copy.copy(self)
+        dated._command_start_seconds = self._command_start_seconds or time.monotonic()
+        with contextlib.ExitStack() as resources:
+            if self._http_options["transport"] is None:
+                dated._http = resources.enter_context(httpx.Client(**self._http_options))
+                dated._http.headers.update(_SINGLE_REQUEST_HEADERS)
+            yield dated
 
     def __enter__(self) -> Self:
         return self
@@ -174,6 +193,10 @@ class Connection:
         """Return the answer to each of `bodies`, which are by path. An interrupt closes their connections."""
         import asyncio
 
+        if len(bodies) > _MAX_CONCURRENT_REQUESTS and self._command_start_seconds is None:
+            with self._date_requests() as dated:  # Some wait for a free connection.
+                return dated._put_concurrently(bodies, query, document_type)
+
         async def put_body(http: httpx.AsyncClient, slots: asyncio.Semaphore, path: str) -> T | PeermeanError:
             try:
                 async with slots:
@@ -198,6 +221,11 @@ class Connection:
         return run_on_thread(lambda stop: asyncio.run(put_bodies(stop)))
 
     def _create_transport_error(self, error: httpx.TransportError) -> UnavailableError:
+        if self._certificate_file and "CERTIFICATE_VERIFY_FAILED" in str(error):
+            return CertificateMismatchError(
+                f"the node at {self.api_url} runs with another certificate than {self._certificate_file}, or "
+                f"an expired one; restart the node after renewing that file ({error})"
+            )
         return UnavailableError(f"no answer from the node at {self.api_url}: {str(error) or 'timed out'}")
 
     def _send_request(self, request: httpx.Request) -> httpx.Response:

@@ -1,6 +1,5 @@
 """Reads a session's lanes from an organizer's spreadsheet."""
 
-import codecs
 import contextlib
 import re
 from collections.abc import Container, Sequence
@@ -29,12 +28,13 @@ DEFAULT_ATTRIBUTES = (*DISTANCE_ATTRIBUTES, "equipment")
 _RANGE_COLUMNS = (("min", "max"), ("minimum", "maximum"))
 _LANE_COLUMNS = (("lane",), ("origin", "destination"))
 _DEFAULT_PRICE = re.compile("default[ -]?price")
+_JSON_OBJECT_START = re.compile(rb"(?:\xef\xbb\xbf|\xff\xfe|\xfe\xff)?[\s\0]*+\{")  # In UTF-8 or UTF-16.
 _AMOUNT_TEXT = re.compile(r"[$€£]|[0-9][.,][0-9]{2}")
 _LENGTH = re.compile(r"[0-9]{2} ?ft\.?", re.I)  # `Ft` is also the sign of the forint.
 
 
 def is_session_document(data: bytes) -> bool:
-    return data.removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"{")
+    return _JSON_OBJECT_START.match(data) is not None
 
 
 def split_names(text: str) -> list[str]:

@@ -39,6 +39,7 @@ class LightStore:
             self._acquire_lock(is_stopped)
             self._connection.execute("PRAGMA locking_mode = EXCLUSIVE")
             self._connection.execute("PRAGMA secure_delete = ON")
+            self._connection.execute("PRAGMA journal_size_limit = 0")  # It would keep the deleted records.
             self._connection.execute("CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB)")
         except sqlite3.Error:
             self._connection.close()

@@ -5,11 +5,10 @@ key, and otherwise adds that member's certificate to its trust store, so a node 
 of members that connect. Both ends then compare the peer's certificate with the roster byte for byte.
 """
 
-import secrets
+import os
 import ssl
-import tempfile
-from collections.abc import Callable, Iterable
-from pathlib import Path
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -122,17 +121,20 @@ def _create_context(
     context.options &= ~ssl.OP_ENABLE_MIDDLEBOX_COMPAT
     context.set_ecdh_curve(KEY_EXCHANGE_GROUP)
     context.set_alpn_protocols(protocols)
-    # The ssl module loads keys only from files, so the key passes through one under a one-time password.
-    password = secrets.token_hex(32).encode()
-    encrypted_key = Ed25519PrivateKey.from_private_bytes(identity.signing_seed).private_bytes(
-        serialization.Encoding.PEM,
-        serialization.PrivateFormat.PKCS8,
-        serialization.BestAvailableEncryption(password),
+    key = Ed25519PrivateKey.from_private_bytes(identity.signing_seed).private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
-    with tempfile.TemporaryDirectory() as directory:
-        path = Path(directory, "key.pem")
-        path.write_bytes(
-            encrypted_key + ssl.DER_cert_to_PEM_cert(certificate or identity.certificate).encode()
-        )
-        context.load_cert_chain(path, password=password)
+    chain = ssl.DER_cert_to_PEM_cert(certificate or identity.certificate).encode()
+    with _open_pipe(chain) as chain_path, _open_pipe(key) as key_path:
+        context.load_cert_chain(chain_path, key_path)
     return context
+
+
+@contextmanager
+def _open_pipe(content: bytes) -> Iterator[str]:
+    """Yield a path for the ssl module, which reads only files. `content` must fit the pipe's 4 KiB."""
+    read_descriptor, write_descriptor = os.pipe()
+    with open(read_descriptor, "rb"):
+        with open(write_descriptor, "wb") as writer:
+            writer.write(content)
+        yield f"/dev/fd/{read_descriptor}"

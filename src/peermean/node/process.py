@@ -26,6 +26,7 @@ from peermean.membership.identity import Identity
 from peermean.node.archive import earlier_result_store
 from peermean.node.http.api import create_application
 from peermean.node.http.arrivals import add_arrival_tracker
+from peermean.node.http.connection_limiter import ConnectionLimiter
 from peermean.node.http.listener import accept_connections
 from peermean.node.http.middleware import create_request_guard, create_unavailable_application
 from peermean.node.http.tls import create_api_tls_context
@@ -117,6 +118,7 @@ class _Supervisor:
         loop, delay_seconds = asyncio.get_running_loop(), 0.0
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             signal.signal(signal_number, lambda *_: self._request_stop(loop))
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Hooks of log rotation and certificate renewal send it.
         while not self._is_stopping:
             self._interruption.clear()
             started_at_seconds, is_aborted = time.monotonic(), False
@@ -162,11 +164,15 @@ class _Supervisor:
 
     async def _start_api(self, application: web.Application, resources: AsyncExitStack) -> None:
         add_arrival_tracker(application)
+        limiter = ConnectionLimiter()
+        application.middlewares.append(limiter.exempt_authenticated)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=API_SHUTDOWN_TIMEOUT_SECONDS)
         await runner.setup()
         resources.push_async_callback(runner.cleanup)
         address = parse_address(self._config.api_address)
-        await resources.enter_async_context(accept_connections(runner, *address, self._tls_context))
+        await resources.enter_async_context(
+            accept_connections(runner, *address, self._tls_context, limiter.add_connection)
+        )
 
     async def _serve_node(self) -> bool:
         """Return whether the run was aborted."""
@@ -274,6 +280,6 @@ class _Supervisor:
     def _reload_identity(self) -> bool:
         """Read the key file again, and return whether the keys have changed."""
         previous_key = self._identity.signing_key
-        with suppress(InvalidInputError):
+        with suppress(PeermeanError):
             self._identity = Identity.load(self._config.key_file)
         return self._identity.signing_key != previous_key

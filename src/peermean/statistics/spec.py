@@ -10,6 +10,7 @@ from collections.abc import Mapping, Sequence
 from datetime import datetime
 from functools import cached_property
 from itertools import islice
+from json import detect_encoding
 from typing import Any, Literal
 
 import msgspec
@@ -219,7 +220,7 @@ _decoder = msgspec.msgpack.Decoder(_EncodedSpec)
 
 def load_spec_document(json_bytes: bytes | str) -> dict[str, Any]:
     try:
-        text = json_bytes if isinstance(json_bytes, str) else json_bytes.decode("utf-8-sig")
+        text = json_bytes if isinstance(json_bytes, str) else json_bytes.decode(detect_encoding(json_bytes))
         tokens = _JSON_TOKEN.finditer(text if len(text) > MAX_JSON_TOKEN_COUNT else "")
         if next(islice(tokens, MAX_JSON_TOKEN_COUNT, None), None):
             raise InvalidInputError(

@@ -27,7 +27,11 @@ class _Handover(asyncio.Protocol):
 
 @contextlib.asynccontextmanager
 async def accept_connections(
-    runner: web.AppRunner, host: str, port: int, tls_context: ssl.SSLContext | None
+    runner: web.AppRunner,
+    host: str,
+    port: int,
+    tls_context: ssl.SSLContext | None,
+    on_accept: Callable[[socket.socket], None] = lambda _: None,
 ) -> AsyncIterator[None]:
     """Serve the application of `runner`, whose `setup` has returned. It needs `add_arrival_tracker`."""
     loop, tasks = asyncio.get_running_loop(), set[asyncio.Task[None]]()
@@ -42,6 +46,7 @@ async def accept_connections(
         if is_stopped:  # The cleanup of `runner` would miss it, and the stopped node would keep answering.
             connection.close()
             return
+        on_accept(connection)
         tracker.record_connection(connection, has_tls=tls_context is not None)
         tasks.add(task := loop.create_task(start_handler(connection)))
         task.add_done_callback(tasks.discard)

@@ -42,7 +42,7 @@ class _NodeCollector(Collector):
             ("links_replaced", "Silent links to peers that were running.", transport.counters.replaced_links),
             ("store_commits", "Transactions synchronized to disk.", store.commit_count),
             ("store_bytes_written", "Bytes of committed values.", store.bytes_written),
-            ("job_failures", "Engine jobs that raised an exception.", node.engines.scheduler.failure_count),
+            ("job_failures", "Jobs that raised an exception.", node.engines.scheduler.failure_count),
         ):
             yield CounterMetricFamily(f"peermean_{name}", description, count)
         is_ready = node.get_health().status == "ready"

@@ -28,6 +28,7 @@ from peermean.node.runtime.peer_requests import PEER_REQUEST_TAG, PeerRequests
 from peermean.node.runtime.roster_transition import RosterTransition
 from peermean.node.runtime.scheduler import Scheduler
 from peermean.node.runtime.session_log import SessionLog
+from peermean.node.workers.solver_worker import SolverWorker
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
 from peermean.protocol.engine.engine import Engine
@@ -132,6 +133,7 @@ class EngineGroup(EngineSet):
         self.session_log = SessionLog()
         self.scheduler = Scheduler(self._flush_batches, store)
         self.store = store
+        self._solver = SolverWorker()
         self._versions_by_tag: dict[bytes, RosterEngine] = {}
         self._batchers: dict[bytes, Batcher] = {}
         self.installed_rosters: list[Roster] = []
@@ -228,7 +230,7 @@ class EngineGroup(EngineSet):
         batcher = self._batchers.setdefault(
             roster.roster_id, Batcher(roster, self.transport.send_frames, self.scheduler.wake)
         )
-        return NodeHost(roster, self.store, self.scheduler, batcher.send_frame)
+        return NodeHost(roster, self.store, self.scheduler, batcher.send_frame, self._solver)
 
     def _flush_batches(self) -> None:
         # The frames of an aborted job may report writes that never commit.

@@ -37,7 +37,9 @@ def run_guarded(guard: JobGuard, coroutine: Coroutine[Any, Any, T], *scopes: Sco
             return result
         except Exception as error:
             if not isinstance(error, PeermeanError):
+                was_stopped = guard.store.is_stopped
                 guard.abort_if_incomplete(error, write_count, scopes, is_repeated=True)
+                guard.history.failure_count += guard.store.is_stopped != was_stopped
             elif guard.store.is_stopped and not isinstance(error, UnavailableError):
                 raise UnavailableError(RESTART_MESSAGE) from error
             raise
@@ -67,5 +69,6 @@ async def run_with_retries(
             if not can_retry():
                 raise
             if not isinstance(error, UnavailableError):
+                guard.history.failure_count += not guard.store.is_stopped  # An abort has been counted.
                 logger.exception("background task failed", extra={"task": name})
         await asyncio.sleep(RETRY_DELAY_SECONDS)

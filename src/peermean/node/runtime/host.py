@@ -1,6 +1,6 @@
 """The real network, disk, clock and randomness of the engine of one roster version.
 
-The versions share one transport and one store. A key starts with the roster's prefix, except for the
+The versions share one transport, store and solver. A key starts with the roster's prefix, except for the
 differencing locks, which hold across versions.
 """
 
@@ -26,7 +26,12 @@ class NodeHost:
     """Implements `protocol.host.Host`."""
 
     def __init__(
-        self, roster: Roster, store: Store, scheduler: Scheduler, send_frame: Callable[[int, bytes], None]
+        self,
+        roster: Roster,
+        store: Store,
+        scheduler: Scheduler,
+        send_frame: Callable[[int, bytes], None],
+        solver: SolverWorker,
     ) -> None:
         self.send_frame = send_frame
         self.job_guard = scheduler.guard
@@ -34,7 +39,7 @@ class NodeHost:
         self._key_prefix = get_key_prefix(roster)
         self._store = store
         self._scheduler = scheduler
-        self._solver = SolverWorker()
+        self._solver = solver
         self._loop = asyncio.get_running_loop()
 
     def write(self, key: str, value: bytes) -> None:

@@ -61,13 +61,16 @@ class Scheduler:
     def __init__(self, on_slice_end: Callable[[], None], store: Store) -> None:
         self.guard = JobGuard(store, AbortHistory(time.monotonic), StorageError, self._record_failure)
         self.sources: list[JobSource] = []
-        self.failure_count = 0
         self._store = store
         self._flushed_at_seconds = self._committed_at_seconds = self._waiting_since_seconds = 0.0
         self._on_slice_end = on_slice_end
         self._loop = asyncio.get_running_loop()
         self._is_scheduled = False
         self._is_stopped = False
+
+    @property
+    def failure_count(self) -> int:
+        return self.guard.history.failure_count
 
     def wake(self) -> None:
         """Note that a source may have new jobs."""
@@ -144,5 +147,4 @@ class Scheduler:
         return bool(sources) and not self.guard.store.is_stopped
 
     def _record_failure(self, error: Exception) -> None:
-        self.failure_count += 1
         logger.error("engine job failed", exc_info=error)

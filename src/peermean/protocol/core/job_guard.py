@@ -41,12 +41,13 @@ class AbortableStore(Protocol):
 
 
 class AbortHistory:
-    """The aborts per scope. It outlives the restarts that they cause."""
+    """The aborts per scope, and the number of failed jobs. It outlives the restarts that they cause."""
 
     def __init__(self, get_monotonic_seconds: Callable[[], float]) -> None:
         self._get_monotonic_seconds = get_monotonic_seconds
         self._abort_counts: Counter[Scope] = Counter()
         self.resume_times: dict[Scope, float] = {}
+        self.failure_count = 0
 
     def record_abort(self, scope: Scope) -> None:
         self._abort_counts[scope] += 1
@@ -100,6 +101,7 @@ class JobGuard:
     def handle_failure(
         self, error: Exception, write_count: int, scopes: Sequence[Scope], is_repeated: bool
     ) -> None:
+        self.history.failure_count += 1
         self._on_failure(error)
         self.abort_if_incomplete(error, write_count, scopes, is_repeated)
 
