@@ -47,6 +47,7 @@ def test_constraints_are_readable_before_and_after_the_result(page, clients):
     submit_peer_costs(clients, session_id, 1234)
     clients[0].close_session(session_id)
     expect(page.get_by_role("region", name="Lanes", exact=True)).to_be_visible()
+    expected[1] += " (constraints[1]: not applied)"  # Nobody serves its first lane.
     expect(get_rows(page, "Price constraints")).to_have_text(expected)
 
 

@@ -233,8 +233,10 @@ class AnnouncementQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     copy_from: Annotated[
         str | None, Meta(description="The ID of a session to copy, except its period and closes_at.")
     ] = None
-    currency: Annotated[str | None, Meta(description="The ISO 4217 code of all costs.")] = None
-    cost_includes: Annotated[str | None, Meta(description="What a cost must contain.")] = None
+    currency: Annotated[
+        str | None, Meta(description="The ISO 4217 code of all costs, or empty for none.")
+    ] = None
+    cost_includes: Annotated[str | None, Meta(description="What a cost must contain, or empty.")] = None
     pass_count: Annotated[int | None, Meta(description="For a profit objective.")] = None
     pass_seconds: Annotated[float | None, Meta(description="For a profit objective.")] = None
 

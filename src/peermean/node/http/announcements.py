@@ -54,6 +54,7 @@ def _parse_fields(query: AnnouncementQuery) -> dict[str, Any]:
         for name, value in msgspec.to_builtins(query).items()
         if name in SessionSpec.__struct_fields__ and name != "objective"
     }
+    fields |= {name: None for name in ("currency", "cost_includes") if fields.get(name) == ""}
     if query.statistics is not None:
         fields["statistics"] = split_names(query.statistics)
     if query.closes_at is not None:

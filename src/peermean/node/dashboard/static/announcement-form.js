@@ -13,6 +13,7 @@ const OBJECTIVES = {
 const OBJECTIVE_PARAMETERS = { quadratic: "below_cost_penalty", curve: "max_slope" };
 const MODES = { protected: "Protected", exact: "Exact" };
 const DECIMAL_INPUT = { type: "number", step: "any" };
+const CLEARABLE_NAMES = ["currency", "cost_includes"]; // An empty parameter removes these.
 const DEFAULT_VALUES = {
   topic: "",
   period: "",
@@ -141,7 +142,7 @@ export function createAnnouncementForm() {
   const form = createElement("form", {}, createMainFields(statisticsField), createRareFields());
   const { elements } = form;
   const editedNames = new Set();
-  const filledNumberNames = new Set(); // Those that the session document has.
+  const filledNames = new Set(); // Those that the session document has.
 
   function showObjectiveParameters() {
     for (const [type, name] of Object.entries(OBJECTIVE_PARAMETERS))
@@ -153,12 +154,12 @@ export function createAnnouncementForm() {
     const { type, ...parameters } = spec.objective ?? {};
     const closesAt = spec.closes_at && formatLocalTime(spec.closes_at);
     const values = { ...spec, ...parameters, objective: type, closes_at: closesAt };
-    filledNumberNames.clear();
+    filledNames.clear();
     for (const [name, defaultValue] of Object.entries(DEFAULT_VALUES)) {
       if (values[name] == null && editedNames.has(name)) continue;
       editedNames.delete(name);
       elements[name].value = values[name] ?? defaultValue;
-      if (values[name] != null && elements[name].type === "number") filledNumberNames.add(name);
+      if (values[name] != null) filledNames.add(name);
     }
     if (spec.statistics != null) editedNames.delete("statistics");
     if (!editedNames.has("statistics"))
@@ -168,15 +169,16 @@ export function createAnnouncementForm() {
 
   /** Without a parameter, the node would take the value of the document instead of the shown default. */
   function getSentValue(name, value) {
-    return value === "" && filledNumberNames.has(name) ? elements[name].placeholder : value;
+    return value === "" && filledNames.has(name) ? (elements[name].placeholder ?? "") : value;
   }
 
   function readQuery() {
     validateFields(form);
     const data = new FormData(form);
     const entries = [...data].map(([name, value]) => [name, getSentValue(name, value)]);
+    const isSent = ([name, value]) => value !== "" || (CLEARABLE_NAMES.includes(name) && filledNames.has(name));
     return {
-      ...Object.fromEntries(entries.filter(([, value]) => value !== "")),
+      ...Object.fromEntries(entries.filter(isSent)),
       statistics: data.getAll("statistics").join(),
       closes_at: data.get("closes_at") && new Date(data.get("closes_at")).toISOString(),
     };

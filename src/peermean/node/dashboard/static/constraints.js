@@ -27,12 +27,16 @@ function createSumElement(sum) {
   return createElement("details", {}, createElement("summary", {}, `${sum.slice(0, MAX_PREVIEW_LENGTH)}…`), sum);
 }
 
-/** Return null if `spec` has neither constraints nor couplings. */
-export function createConstraintsCard({ objective }) {
+/** Return null if `spec` has neither constraints nor couplings. `unappliedNames` are from its result. */
+export function createConstraintsCard({ objective }, unappliedNames = []) {
   const { constraints = [], couplings = [] } = objective ?? {};
+  const createRow = (name, terms, rule) => ({
+    sum: formatSum(terms),
+    rule: unappliedNames.includes(name) ? `${rule} (${name}: not applied)` : rule,
+  });
   const rows = [
-    ...constraints.map((constraint) => ({ sum: formatSum(constraint.terms), rule: formatLimits(constraint) })),
-    ...couplings.map(({ lane, terms }) => ({ sum: formatSum(terms), rule: `is the price of ${lane}` })),
+    ...constraints.map((item, index) => createRow(`constraints[${index}]`, item.terms, formatLimits(item))),
+    ...couplings.map(({ lane, terms }, index) => createRow(`couplings[${index}]`, terms, `is the price of ${lane}`)),
   ];
   if (rows.length === 0) return null;
   const columns = [

@@ -13,7 +13,20 @@ function populateElement(element, attributes, children) {
 
 /** Replace the children of `element`. Arrays are flattened; null, undefined and false are omitted. */
 export function replaceChildren(element, ...children) {
-  element.replaceChildren(...children.flat(3).filter((child) => child != null && child !== false));
+  element.replaceChildren(...flattenChildren(children));
+}
+
+function flattenChildren(children) {
+  return children.flat(3).filter((child) => child != null && child !== false);
+}
+
+/** Like `replaceChildren` for distinct elements, but an equal child stays, with its focus and listeners. */
+export function updateChildren(element, ...children) {
+  const current = [...element.children];
+  const next = flattenChildren(children).map((child) => current.find((item) => item.isEqualNode(child)) ?? child);
+  for (const child of current) if (!next.includes(child)) child.remove();
+  for (const [index, child] of next.entries())
+    if (element.children[index] !== child) element.insertBefore(child, element.children[index] ?? null);
 }
 
 export function createElement(tag, attributes = {}, ...children) {

@@ -1,6 +1,6 @@
 // The sidebar: one page of the session list with its search, and the neighbors.
 
-import { createBadge, createElement, createNote, createToolbar, replaceChildren } from "./dom.js";
+import { createBadge, createElement, createNote, createToolbar, replaceChildren, updateChildren } from "./dom.js";
 import { createSessionBadge, describeParticipation, formatSessionLabel } from "./guidance.js";
 import { ANNOUNCEMENT_ROUTE, MEMBERS_ROUTE, SESSION_ROUTE } from "./routes.js";
 
@@ -37,7 +37,9 @@ export function createNavigation(onQueryChange) {
   const searchInput = document.querySelector("#session-search");
   const links = document.querySelector("#links");
   const sessionList = createElement("div", { class: "session-list" });
+  const neighborList = createElement("div", { class: "neighbor-list" });
   let cursors = [];
+  let [shownCursors, nextCursor] = [[], null];
 
   function selectPage(newCursors) {
     cursors = newCursors;
@@ -53,39 +55,39 @@ export function createNavigation(onQueryChange) {
     };
   }
 
-  function createPager(nextCursor) {
-    const createButton = (label, newCursors, disabled) =>
-      createElement("button", { disabled, onclick: () => selectPage(newCursors) }, label);
+  function createPager() {
+    const createButton = (label, getCursors, disabled) =>
+      createElement("button", { disabled, onclick: () => selectPage(getCursors()) }, label);
     return createToolbar(
-      createButton("Newer", cursors.slice(0, -1), cursors.length === 0),
-      createButton("Older", [...cursors, nextCursor], nextCursor === null),
+      createButton("Newer", () => shownCursors.slice(0, -1), cursors.length === 0),
+      createButton("Older", () => [...shownCursors, nextCursor], nextCursor === null),
     );
   }
 
-  function update({ node, page: { sessions, next_cursor: nextCursor } }) {
+  function update({ node, page }) {
+    const { sessions } = page;
+    [shownCursors, nextCursor] = [cursors, page.next_cursor];
     const isPaged = nextCursor !== null || cursors.length > 0;
     const isSearching = searchInput.value !== "";
-    const { scrollTop } = sessionList;
+    const focusedHash = links.contains(document.activeElement) && document.activeElement.hash;
     searchInput.hidden &&= sessions.length <= MAX_SESSIONS_WITHOUT_SEARCH;
-    replaceChildren(
+    updateChildren(
       sessionList,
       sessions.map(createSessionLink).reverse(),
       isSearching && sessions.length === 0 && createNote("No session matches."),
     );
-    replaceChildren(
+    updateChildren(neighborList, Object.entries(node.neighbors).map(createNeighborLink));
+    updateChildren(
       links,
       node.canAnnounce && createLink(ANNOUNCEMENT_ROUTE, "+ Announce a session"),
       sessionList,
-      isPaged && createPager(nextCursor),
+      isPaged && createPager(),
       createElement("h2", {}, "Neighbors"),
-      createElement(
-        "div",
-        { class: "neighbor-list" },
-        Object.entries(node.neighbors).map(createNeighborLink),
-      ),
+      neighborList,
       createLink(MEMBERS_ROUTE, "Participation report"),
     );
-    sessionList.scrollTop = scrollTop;
+    if (focusedHash && !links.contains(document.activeElement))
+      [...links.querySelectorAll("a")].find(({ hash }) => hash === focusedHash)?.focus({ preventScroll: true });
     showOpenSession(node.canSubmit ? sessions : []);
   }
 

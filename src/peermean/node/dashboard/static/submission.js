@@ -1,6 +1,6 @@
 // The card with the member's stored submission. It follows changes from any client of the node.
 
-import { getSpec, requestChangedJson, requestJson } from "./api.js";
+import { findSession, getSpec, requestChangedJson, requestJson } from "./api.js";
 import {
   createActionButton,
   createCard,
@@ -17,11 +17,13 @@ import { PagedTable } from "./table.js";
 const PAGE_SIZE = 10;
 
 export function createLaneTable(spec, lanes) {
+  const isProfit = spec.objective?.type === "profit";
   const columns = [
     { title: "Lane", key: "lane", isText: true },
-    { title: "Cost", key: "cost", format: createNumberFormatter(spec.decimals) },
+    { title: isProfit ? "Preferred price" : "Cost", key: "cost", format: createNumberFormatter(spec.decimals) },
   ];
-  if (lanes[0]?.volume != null) columns.push({ title: "Volume", key: "volume", format: formatInteger });
+  if (lanes[0]?.volume != null)
+    columns.push({ title: isProfit ? "Weight" : "Volume", key: "volume", format: formatInteger });
   return new PagedTable(columns, lanes, PAGE_SIZE).element;
 }
 
@@ -37,6 +39,7 @@ export function createSubmissionCard(session, onChange) {
   // value under this key is the ETag of the submission that was to be withdrawn.
   const unconfirmedWithdrawalKey = `peermean-withdrawal-${session.id}`;
   const content = createElement("div", {}, createNote("Loading…"));
+  const absenceNote = createNote();
   const output = createElement("div");
   const withdrawButton = createActionButton("Withdraw", output, withdrawSubmission, {
     hidden: true,
@@ -53,6 +56,7 @@ export function createSubmissionCard(session, onChange) {
   const inputStateElement = createElement("div", { class: "input-state" });
   let inputState;
   let isStandingPending = false;
+  let isWithdrawalPending = false; // The node goes on with it, although its request has failed.
   let etag; // Undefined before the first answer, and null without a submission.
   let showsError = false;
   let pendingLoad = null;
@@ -61,13 +65,20 @@ export function createSubmissionCard(session, onChange) {
     if (!confirm(`Withdraw your submission to ${subject}? You are not counted unless you submit again.`))
       return;
     localStorage.setItem(unconfirmedWithdrawalKey, String(etag));
-    await requestJson(path, { method: "DELETE" });
+    try {
+      await requestJson(path, { method: "DELETE" });
+    } catch (error) {
+      const latestSession = error.status >= 500 && (await findSession(session.id).catch(() => null));
+      isWithdrawalPending = latestSession?.input_state === "pending";
+      throw error;
+    }
     localStorage.removeItem(unconfirmedWithdrawalKey);
     await refresh();
   }
 
-  /** Remove the traces of a failed withdrawal, which a later submission has replaced. */
+  /** Remove the traces of a failed withdrawal, which has since been confirmed or replaced. */
   function forgetWithdrawal() {
+    isWithdrawalPending = false;
     localStorage.removeItem(unconfirmedWithdrawalKey);
     output.replaceChildren();
     updateControls();
@@ -86,6 +97,8 @@ export function createSubmissionCard(session, onChange) {
     const isUnconfirmed = localStorage.getItem(unconfirmedWithdrawalKey) !== null;
     // The holders can have an input that this node has lost.
     const mayHaveInput = etag != null || isStandingPending || ["pending", "committed"].includes(inputState);
+    absenceNote.textContent =
+      inputState === "committed" ? "Your node has no copy of these costs." : "You have submitted nothing.";
     withdrawButton.hidden = !mayHaveInput && !isUnconfirmed;
     unconfirmedNote.hidden = !isUnconfirmed || etag !== null || inputState === "none";
     // Without a stored submission, a pending input is a withdrawal, or one that this node has lost.
@@ -106,7 +119,7 @@ export function createSubmissionCard(session, onChange) {
       showVersion(change.etag, createLaneTable(await getSpec(session), change.document.lanes));
     } catch (error) {
       if (error.status === 0) return; // The page's header reports a node that does not answer.
-      if (error.status === 404) return showVersion(null, createNote("You have submitted nothing."));
+      if (error.status === 404) return showVersion(null, absenceNote);
       showsError = true;
       content.replaceChildren(createNote(error.message));
     }
@@ -124,6 +137,7 @@ export function createSubmissionCard(session, onChange) {
 
   function setSession(latestSession) {
     toolbar.hidden = latestSession.status !== "open";
+    if (isWithdrawalPending && latestSession.input_state === "none") forgetWithdrawal();
     if (inputState === latestSession.input_state) return;
     inputState = latestSession.input_state;
     replaceChildren(inputStateElement, createInputStateGuidance(latestSession));

@@ -29,8 +29,9 @@ export async function readSelectedFile(fileInput) {
 }
 
 /**
- * Return the element, and `handleSubmissionChange()` for when the stored submission changes. `onSubmit(failure)`
- * follows each attempt with `{fileName, error}` or null, and resolves to the session's status after it.
+ * Return the element, `handleSubmissionChange()` for when the stored submission changes, and
+ * `showLateCommit(failure)`. `onSubmit(failure)` follows each attempt with `{fileName, error, isStored()}` or
+ * null, and resolves to the session's status after it.
  */
 export async function createUploadCard(session, spec, onSubmit) {
   const fileInput = createElement("input", {
@@ -65,6 +66,11 @@ export async function createUploadCard(session, spec, onSubmit) {
   function handleSubmissionChange() {
     changeCount++;
     output.replaceChildren();
+  }
+
+  function showLateCommit({ fileName }) {
+    const text = `${fileName} was not confirmed in time. “Your submission” shows what has been committed since.`;
+    replaceChildren(output, createMessage("warning", text));
   }
 
   async function sendFile(method, resource) {
@@ -115,8 +121,10 @@ export async function createUploadCard(session, spec, onSubmit) {
       replaceChildren(output, confirmation);
     } catch (error) {
       if (file === undefined) throw error;
-      const failure = { fileName: file.name, error };
-      replaceChildren(output, createRejectionGuidance(failure, await onSubmit(failure)));
+      const isStored = () => error.status >= 500 && changeCount > initialChangeCount;
+      const failure = { fileName: file.name, error, isStored };
+      const latestSession = await onSubmit(failure);
+      if (!latestSession.isSettled) replaceChildren(output, createRejectionGuidance(failure, latestSession));
     } finally {
       previewNumber++;
     }
@@ -142,5 +150,5 @@ export async function createUploadCard(session, spec, onSubmit) {
     output,
     readOptions.element,
   );
-  return { element, handleSubmissionChange };
+  return { element, handleSubmissionChange, showLateCommit };
 }

@@ -1,12 +1,14 @@
-"""What the dashboard shows wrongly, or not at all."""
+"""The dashboard says what has become of a request, an input and a constraint."""
 
+import re
 import shutil
 import signal
 
+import pytest
 from playwright.sync_api import expect
 
 from peermean.statistics.profit.fleet import Fleet, FleetLane
-from tests.dashboard.conftest import browser, clients, cluster, open_page, page  # noqa: F401
+from tests.dashboard.conftest import open_page
 from tests.dashboard.support import (
     MARKUP_LANE,
     click_button,
@@ -19,9 +21,7 @@ from tests.dashboard.support import (
 from tests.dashboard.test_organizer import fill_fields, submit_announcement
 from tests.node.support import TIMEOUT_SECONDS, wait_until
 from tests.node.test_recovery import stop_node
-from tests.open_bugs.support import expect_failure, require_condition
 
-# ruff: noqa: F811
 PROFIT_FIELDS = {"mode": "protected", "max_volume": 500, "objective": {"type": "profit", "pass_count": 1}}
 
 
@@ -34,7 +34,6 @@ def finish_session(clients, session_id):
     return clients[0].wait_for_result(session_id, TIMEOUT_SECONDS)
 
 
-@expect_failure("nothing clears the error of a request that was committed later")
 def test_error_of_a_pending_submission_ends_with_its_commit(page, clients):
     def commit_and_fail(route):
         if route.request.method != "PUT":
@@ -54,7 +53,33 @@ def test_error_of_a_pending_submission_ends_with_its_commit(page, clients):
     assert "few members have confirmed" not in page.locator("main").inner_text()
 
 
-@expect_failure("the columns Cost and Volume hold the preferred price and its weight")
+@pytest.mark.parametrize("method", ["PUT", "DELETE"])
+def test_error_of_a_pending_request_ends_when_the_node_has_finished_it(page, clients, method):
+    def apply_and_fail(route):
+        if route.request.method != method:
+            return route.fallback()
+        route.fetch()
+        return route.fulfill(status=503, json={"error": "it may or may not count; retry"})
+
+    def report_pending(route):
+        route.fulfill(json=route.fetch().json() | {"input_state": "pending"})
+
+    session_id = clients[0].create_session(create_spec(f"pending {method}", "1"))
+    clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,%d\n" % (700 * len(method)))
+    show_session(page, session_id)
+    expect(get_submission_card(page)).to_contain_text("DAL-LAX")
+    page.route("**/input*", apply_and_fail)
+    page.route(status_pattern := re.compile(rf"/sessions/{session_id}\??$"), report_pending)
+    page.on("dialog", lambda dialog: dialog.accept())
+    select_file(page, "lane,cost\nDAL-LAX,3300\n")
+    click_button(page, "Submit" if method == "PUT" else "Withdraw")
+    expect(page.locator("main")).to_contain_text("may or may not count")
+    expect(page.locator(".input-state")).to_contain_text("Pending.")
+    page.unroute(status_pattern)
+    expect(page.locator("main")).not_to_contain_text("may or may not count")
+    expect(page.get_by_role("button", name="Withdraw")).to_be_visible(visible=method == "PUT")
+
+
 def test_submission_to_a_profit_session_shows_the_cost_or_names_the_preferred_price(page, clients):
     session_id = clients[0].create_session(create_spec("own cost", "1", **PROFIT_FIELDS))
     clients[0].submit_fleet(session_id, Fleet([FleetLane("DAL-LAX", 1500, 40, 2200, 3)]))
@@ -63,7 +88,6 @@ def test_submission_to_a_profit_session_shows_the_cost_or_names_the_preferred_pr
     assert "1,500.00" in card.inner_text() or "preferred" in card.inner_text().lower()
 
 
-@expect_failure("the view of a profit session has only prices and passes")
 def test_profit_session_says_why_the_member_was_not_counted(page, clients):
     session_id = clients[0].create_session(create_spec("excluded", "1", **PROFIT_FIELDS))
     for client in clients[1:]:
@@ -72,10 +96,9 @@ def test_profit_session_says_why_the_member_was_not_counted(page, clients):
     finish_session(clients, session_id)
     show_session(page, session_id)
     expect(get_rows(page, "Passes")).to_have_count(1)
-    assert "not counted" in page.locator("main").inner_text().lower()
+    assert "You had no committed submission at the close" in page.locator("main").inner_text()
 
 
-@expect_failure("an empty field selects the value of the copied session")
 def test_emptied_currency_is_not_announced(page, clients):
     show_session(page, clients[0].create_session(create_spec("currency", "1", currency="USD")))
     click_button(page, "Announce the next period")
@@ -85,18 +108,16 @@ def test_emptied_currency_is_not_announced(page, clients):
     assert not clients[0].get_spec(submit_announcement(page, "currency · 2")).currency
 
 
-@expect_failure("the table lists the specification, and only a banner names the constraint's index")
 def test_unapplied_constraint_is_marked_in_its_table(page, clients):
     objective = {"type": "quadratic", "constraints": [{"terms": {MARKUP_LANE: 1, "DAL-LAX": 1}, "max": 4000}]}
     session_id = clients[0].create_session(create_spec("unapplied", "1", objective=objective))
     submit_peer_costs(clients, session_id, 1300)
-    require_condition(finish_session(clients, session_id).protections.unapplied_constraints, "it is applied")
+    assert finish_session(clients, session_id).protections.unapplied_constraints
     show_session(page, session_id)
     expect(row := get_rows(page, "Price constraints")).to_have_count(1)
-    assert "applied" in row.inner_text()
+    assert "not applied" in row.inner_text()
 
 
-@expect_failure("each update of the list replaces its links")
 def test_sidebar_keeps_the_focus_when_a_session_changes(page, clients):
     show_session(page, session_id := clients[0].create_session(create_spec("focused", "1")))
     page.locator(f"nav a[href$='{session_id}']").focus()
@@ -105,7 +126,6 @@ def test_sidebar_keeps_the_focus_when_a_session_changes(page, clients):
     assert page.evaluate("document.activeElement.hash ?? ''").endswith(session_id)
 
 
-@expect_failure("the card does not distinguish a lost copy from no submission")
 def test_committed_input_is_not_called_missing_after_a_lost_disk(browser, cluster, clients):
     session_id, node = clients[0].create_session(create_spec("lost disk", "1")), cluster.nodes[1]
     submit_peer_costs(clients, session_id, 1400)
