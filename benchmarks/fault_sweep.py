@@ -2,6 +2,7 @@
 
 OPENBLAS_NUM_THREADS=1 python -m benchmarks.fault_sweep --runs 10000 --processes 12
 python -m benchmarks.fault_sweep --first-seed 4711 --runs 1    # reproduces one run
+python -m benchmarks.fault_sweep --recovery --runs 500          # backups, moves and joint restores
 """
 
 import argparse
@@ -21,6 +22,7 @@ from peermean.node.runtime.memory import configure_garbage_collector
 from peermean.testing.cheaters import SERVICE_STRATEGIES, STRATEGIES
 from peermean.testing.fault_run import FaultRun, RunOptions, RunReport
 from peermean.testing.history import Violation
+from peermean.testing.recovery_run import RecoveryRun
 
 
 def parse_options() -> argparse.Namespace:
@@ -34,14 +36,17 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--organizers", type=int, default=3, help="of several, the last can cheat")
     parser.add_argument("--incidents", type=int, default=3, help="the maximum number per run")
     parser.add_argument("--read-faults", type=int, default=0, help="further periods of read errors per run")
+    parser.add_argument(
+        "--recovery", action="store_true", help="recovery steps instead of faults and cheaters"
+    )
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     return parser.parse_args()
 
 
-def run_seed(options: RunOptions, seed: int) -> RunReport:
+def run_seed(options: RunOptions, seed: int, run_class: type[FaultRun | RecoveryRun] = FaultRun) -> RunReport:
     """Return the report of one run. An exception in the engine is a violation."""
     try:
-        return FaultRun(seed, options).run()
+        return run_class(seed, options).run()
     except Exception:
         return RunReport(seed, [Violation("exception", "", traceback.format_exc(limit=-4))], Counter(), 0, "")
     finally:
@@ -62,9 +67,9 @@ def main() -> None:
         read_fault_count=options.read_faults,
         strategies=(*STRATEGIES, *SERVICE_STRATEGIES),
     )
-    reports = []
+    reports, run_class = [], RecoveryRun if options.recovery else FaultRun
     with multiprocessing.Pool(options.processes, configure_garbage_collector) as pool:
-        for report in pool.imap_unordered(partial(run_seed, run_options), seeds):
+        for report in pool.imap_unordered(partial(run_seed, run_options, run_class=run_class), seeds):
             reports.append(report)
             for check, session_id, description in report.violations:
                 print(f"seed {report.seed}: {check}: session {session_id[:8]}: {description}", flush=True)

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from peermean.errors import PeermeanError, UnavailableError
+from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.testing.simulated_node import SimulatedNode
 
 
@@ -24,8 +25,12 @@ def start_input_call(
     session_id: str,
     send_request: Callable[[], object],
     on_response: Callable[[bool], None] = lambda is_accepted: None,
+    owner: OwnerApi | None = None,
 ) -> InputCall:
-    """`on_response` is called only for a definite answer, with whether that is a success."""
+    """`on_response` is called only for a definite answer, with whether that is a success.
+
+    `owner` is that of the session's engine, if the node runs several.
+    """
     call = InputCall()
 
     def end_call(error: PeermeanError | None) -> None:
@@ -44,7 +49,7 @@ def start_input_call(
             call.has_ended, call.error = True, error
             on_response(False)
         else:
-            node.engine.owner.call_when_input_confirmed(session_id, handle_verdict)
+            (owner or node.engine.owner).call_when_input_confirmed(session_id, handle_verdict)
 
     node.execute(node.host, run_request)
     return call
