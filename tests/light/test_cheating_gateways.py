@@ -47,7 +47,7 @@ async def test_fast_cheaters_hide_no_result_from_slow_honest_gateways(network, f
     answers = [(0, forged_page)] * 2 + [(0, page)] + [(4 * HEDGE_SECONDS, page)] * 2
     members = await start_gateways(network, [{light.ListQuery: answer} for answer in answers])
     gateways = create_gateways()
-    merged = await create_sessions(gateways, members)._poll_sessions(SessionListQuery())
+    merged = await create_sessions(gateways, members)._lister.poll_sessions(SessionListQuery())
     assert [(item.id, item.status) for item in merged.sessions] == [("a", "done")]
     await gateways.close()
 

@@ -128,4 +128,6 @@ def create_session(session_id, status="open", reason=None):
 )
 def test_two_gateways_cannot_hide_invent_or_end_a_session(forged):
     pages = [light.ListedPage(forged, True)] * 2 + [light.ListedPage([create_session("a")], False)] * 3
-    assert merge_pages(pages) == light.ListedPage([light.copy_public_state(create_session("a"))], False)
+    assert merge_pages(pages) == light.ListedPage(
+        [light.copy_public_state(create_session("a"))], False, {"a": 0}
+    )

@@ -11,6 +11,7 @@ from peermean.api.config import load_config
 from peermean.api.documents import SUBMISSION_MEDIA_TYPE
 from peermean.client import Client, SubmissionsError, WaitTimeoutError
 from peermean.errors import ConflictError, InvalidInputError
+from peermean.light.listing import SessionLister
 from peermean.light.process import LightProcess
 from peermean.light.sessions import LightSessions
 from peermean.protocol.chain.inputs import InputRequests
@@ -84,10 +85,10 @@ def test_files_of_one_command_poll_each_unsettled_session_once(cluster, client, 
         open_session(cluster, f"many {index}", slice(0)): create_file(600 + 40 * index) for index in range(6)
     }
     client.submit_files(files)
-    queries, poll_sessions = [], LightSessions._poll_sessions
+    queries, poll_sessions = [], SessionLister.poll_sessions
     monkeypatch.setattr(
-        LightSessions,
-        "_poll_sessions",
+        SessionLister,
+        "poll_sessions",
         lambda self, query: queries.append(query) or poll_sessions(self, query),
     )
     client.submit_files(files)

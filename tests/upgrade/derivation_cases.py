@@ -42,6 +42,7 @@ class DerivationCase(msgspec.Struct, array_like=True):
             get_any_index=int,
             find_index=lambda name: int(name) if int(name) < full_count else None,
             light_liar_bound=self.light_liar_bound,
+            version5_light_liar_bound=self.light_liar_bound,
             byzantine_bound=self.byzantine_bound,
             policy=SimpleNamespace(
                 contributor_threshold=self.contributor_threshold,

@@ -156,7 +156,7 @@ def compute_margins(roster: Roster, members: Sequence[MemberStatus]) -> list[Quo
 
 def load_own_roster(member: MemberDirectory) -> Roster:
     roster = member.load_latest_roster()
-    if roster is None or not is_listed(roster, member.identity):
+    if roster is None or member.config.light or not is_listed(roster, member.identity):
         raise ForbiddenError(
             "only a full member of the newest roster can probe the others; run `peermean doctor`"
         )

@@ -95,6 +95,13 @@ class RotationReply(_Message, frozen=True):
     refusal: Annotated[str, msgspec.Meta(max_length=1000)] | None = None
 
 
+class LostSessionQuery(_Message, tag=9, frozen=True):
+    """The reply is the number of the session's roster version, if its sealed chain can never count it."""
+
+    roster_id_prefix: _SessionId
+    session_id: _SessionId
+
+
 Query = (
     VersionQuery
     | RosterQuery
@@ -105,6 +112,7 @@ Query = (
     | OutcomeQuery
     | TokenQuery
     | RotationQuery
+    | LostSessionQuery
 )
 
 
@@ -124,6 +132,8 @@ class ListedPage(_Message, frozen=True):
     sessions: list[SessionInfo]
     """Oldest first, and without anything about the gateway's own input."""
     has_older: bool
+    age_seconds: dict[str, Annotated[float, msgspec.Meta(ge=0, le=2**32)]] = {}
+    """Per session ID, the time since its announcement."""
 
 
 def copy_public_state(session: SessionInfo, keeps_reason: bool = True) -> SessionInfo:

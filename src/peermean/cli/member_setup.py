@@ -91,6 +91,14 @@ def join_by_invitation(
         raise ConflictError(
             f"{directory} belongs to {member.identity.name}; the invitation is for {invitation.name}"
         )
+    for name, value, default in (
+        ("listen_address", listen_address, None),
+        ("api_address", api_address, DEFAULT_API_ADDRESS),
+    ):
+        if not member.config.light and value not in (default, stored := getattr(member.config, name)):
+            raise ConflictError(
+                f"{config_file} has {name} {stored}, not {value}; edit it, or omit the option"
+            )
     if member.config.light:
         _check_address_options(address, is_outbound_only, is_light=True)
         request = member.identity.describe_light_member()

@@ -3,8 +3,9 @@
 import asyncio
 import itertools
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -112,37 +113,18 @@ class Gateways:
                 task.cancel()
 
     async def poll_gateways(
-        self,
-        gateways: Sequence[Member],
-        query: light.Query,
-        reply_type: type[T],
-        get_claim: Callable[[T], object] = lambda reply: reply,
+        self, gateways: Sequence[Member], query: light.Query, reply_type: type[T]
     ) -> list[T]:
-        """Return the well-formed replies, once most of them are honest, or else at least one is.
+        """See `poll_sources`."""
+        fetches = [partial(self.query_gateway, gateway, query, reply_type) for gateway in gateways]
+        return await poll_sources(fetches)
 
-        There are fewer if the other gateways have failed or have no reply. While `get_claim` differs between
-        the replies, the others get `REPLY_TIMEOUT_SECONDS`, or two fast cheaters would outvote an honest one.
-        """
-        tasks = {asyncio.create_task(self._send_query(gateway, query)) for gateway in gateways}
-        decoder, replies = msgspec.msgpack.Decoder(reply_type), list[T]()
-        try:
-            while tasks and len(replies) <= 2 * FAULT_BOUND:
-                timeout_seconds = None
-                if len(replies) > FAULT_BOUND:
-                    is_unanimous = all(get_claim(item) == get_claim(replies[0]) for item in replies)
-                    timeout_seconds = HEDGE_SECONDS if is_unanimous else REPLY_TIMEOUT_SECONDS
-                done, tasks = await asyncio.wait(
-                    tasks, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
-                )
-                if not done:
-                    break
-                for reply in filter(None, (task.result() for task in done)):
-                    with suppress(ProtocolViolationError):
-                        replies.append(decode_peer_data(reply, decoder, "reply"))
-            return replies
-        finally:
-            for task in tasks:
-                task.cancel()
+    async def query_gateway(self, gateway: Member, query: light.Query, reply_type: type[T]) -> T | None:
+        """Return the unverified reply, or None if it is missing or malformed."""
+        if reply := await self._send_query(gateway, query):
+            with suppress(ProtocolViolationError):
+                return decode_peer_data(reply, msgspec.msgpack.Decoder(reply_type), "reply")
+        return None
 
     async def _send_query(self, gateway: Member, query: light.Query) -> bytes | None:
         parts = []
@@ -204,6 +186,39 @@ class Gateways:
                 reply = decode_peer_data(b"".join(frame.frames), _reply_decoder, "reply")
                 if future := connection.replies.pop(reply.number, None):
                     future.set_result(reply.part)
+
+
+async def poll_sources(
+    fetches: Sequence[Callable[[], Coroutine[None, None, T | None]]],
+    get_claim: Callable[[T], object] = lambda reply: reply,
+    awaits_all: bool = False,
+) -> list[T]:
+    """Return the gateways' replies, once most of them are honest, or else at least one is.
+
+    There are fewer if the other gateways have failed or have no reply. While `get_claim` differs between
+    the replies, the others get `REPLY_TIMEOUT_SECONDS`, or two fast cheaters would outvote an honest one.
+    With `awaits_all`, even the last ones then get `HEDGE_SECONDS`, since a new node lacks earlier sessions.
+    """
+    tasks, replies = {asyncio.create_task(fetch()) for fetch in fetches}, list[T]()
+    try:
+        while tasks:
+            timeout_seconds = None
+            if len(replies) > FAULT_BOUND:
+                is_unanimous = all(get_claim(item) == get_claim(replies[0]) for item in replies)
+                has_majority = len(replies) > 2 * FAULT_BOUND
+                if has_majority and (is_unanimous or not awaits_all):
+                    break
+                timeout_seconds = HEDGE_SECONDS if is_unanimous or has_majority else REPLY_TIMEOUT_SECONDS
+            done, tasks = await asyncio.wait(
+                tasks, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
+            )
+            if not done:
+                break
+            replies += [reply for task in done if (reply := task.result()) is not None]
+        return replies
+    finally:
+        for task in tasks:
+            task.cancel()
 
 
 def remove_key_pin(node: Member) -> Member:

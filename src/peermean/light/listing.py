@@ -1,14 +1,113 @@
-"""Merges the gateways' pages of sessions. A claim needs more gateways than can cheat."""
+"""Lists the sessions that the gateways report. A claim needs more gateways than can cheat.
 
+Each gateway orders the sessions by their arrival there, and other gateways may answer the next command. So a
+cursor is no position in any list: the store keeps which sessions the pages before it have returned.
+"""
+
+import time
 from collections import defaultdict
 from collections.abc import Sequence
+from functools import partial
 from statistics import median
 
-from peermean.api.documents import SessionInfo
-from peermean.api.light import ListedPage, copy_public_state
-from peermean.membership.roster import FAULT_BOUND
+import msgspec
+from msgspec.structs import replace
 
+from peermean.api.documents import MAX_PAGE_SIZE, SessionInfo, SessionList, SessionListQuery
+from peermean.api.light import MAX_LISTED_SESSION_COUNT, ListedPage, ListQuery, copy_public_state
+from peermean.crypto.hashing import compute_digest
+from peermean.errors import InvalidInputError, UnavailableError
+from peermean.light.gateways import poll_sources
+from peermean.light.process import LightProcess
+from peermean.membership.member import Member
+from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.core.frames import encode
+
+MAX_CURSOR_COUNT = 16
+_CURSOR_KEY = "light/cursors"
 _STATUS_RANKS = {"open": 0, "running": 1, "delayed": 1, "refused": 2, "done": 2}
+
+
+class _Cursor(msgspec.Struct, array_like=True, frozen=True):
+    listed_ids: frozenset[str]
+    started_at: float
+    """The Unix time of the first page. The further ones omit the sessions that were announced later."""
+
+
+class SessionLister:
+    def __init__(self, process: LightProcess) -> None:
+        self.announcement_times: dict[str, float] = {}
+        """Per listed session, in Unix seconds on this host's clock."""
+        self._process = process
+
+    async def list_sessions(self, query: SessionListQuery) -> SessionList:
+        if query.limit is None and query.cursor is None:
+            return SessionList((await self.poll_sessions(query)).sessions)
+        cursor = self._read_cursors().get(_compute_cursor_key(query)) if query.cursor else None
+        if query.cursor and cursor is None:
+            raise InvalidInputError(
+                f"cursor {query.cursor[:80]!r} is not a recent next_cursor of this member, with these filters"
+            )
+        limit, listed_ids = query.limit or MAX_PAGE_SIZE, cursor.listed_ids if cursor else frozenset()
+        depth = min(len(listed_ids) + limit, MAX_PAGE_SIZE)
+        while True:
+            page = await self.poll_sessions(replace(query, limit=depth))
+            sessions = [item for item in page.sessions if self._is_after_cursor(item.id, cursor)]
+            if len(sessions) >= limit or not page.has_older or depth == MAX_PAGE_SIZE:
+                break
+            depth = min(2 * depth, MAX_PAGE_SIZE)
+        if query.limit is None:
+            return SessionList(sessions)
+        if not (len(sessions) > limit or (page.has_older and sessions)):
+            return SessionList(sessions, next_cursor=None)
+        sessions = sessions[-limit:]
+        listed_ids = listed_ids.union(item.id for item in sessions)
+        next_cursor = _Cursor(listed_ids, cursor.started_at if cursor else time.time())
+        self._write_cursor(replace(query, cursor=sessions[0].id), next_cursor)
+        return SessionList(sessions, next_cursor=sessions[0].id)
+
+    async def poll_sessions(self, query: SessionListQuery) -> ListedPage:
+        """Merge the newest `query.limit` matches of each gateway. It ignores `query.cursor`."""
+        rosters = self._process.rosters
+        fetches = [partial(self._fetch_sessions, item, query) for item in rosters.list_gateways()]
+        pages = await poll_sources(fetches, list_claims, awaits_all=True)
+        if len(pages) <= FAULT_BOUND:
+            rosters.check_not_refused()
+            raise UnavailableError(f"only {len(pages)} gateways have listed their sessions; retry")
+        merged, now_seconds = merge_pages(pages), time.time()
+        self.announcement_times |= {key: now_seconds - age for key, age in merged.age_seconds.items()}
+        return merged
+
+    async def _fetch_sessions(self, gateway: Member, query: SessionListQuery) -> ListedPage | None:
+        """Follow the cursors of `gateway`, which are valid only there."""
+        sessions, ages, limit = list[SessionInfo](), dict[str, float](), query.limit or MAX_PAGE_SIZE
+        while True:
+            selection = replace(
+                query,
+                limit=min(limit - len(sessions), MAX_LISTED_SESSION_COUNT),
+                cursor=sessions[0].id if sessions else None,
+            )
+            page = await self._process.gateways.query_gateway(gateway, ListQuery(selection), ListedPage)
+            if page is None:
+                return None
+            sessions[:0] = page.sessions
+            ages |= page.age_seconds
+            if not (page.has_older and page.sessions) or len(sessions) >= limit:
+                return ListedPage(sessions, page.has_older, ages)
+
+    def _is_after_cursor(self, session_id: str, cursor: _Cursor | None) -> bool:
+        return cursor is None or not (
+            session_id in cursor.listed_ids or self.announcement_times[session_id] > cursor.started_at
+        )
+
+    def _read_cursors(self) -> dict[bytes, _Cursor]:
+        stored = self._process.store.read(_CURSOR_KEY)
+        return msgspec.msgpack.decode(stored, type=dict[bytes, _Cursor]) if stored else {}
+
+    def _write_cursor(self, query: SessionListQuery, cursor: _Cursor) -> None:
+        key = _compute_cursor_key(query)
+        items = [*(item for item in self._read_cursors().items() if item[0] != key), (key, cursor)]
+        self._process.store.write(_CURSOR_KEY, encode(dict(items[-MAX_CURSOR_COUNT:])))
 
 
 def list_claims(page: ListedPage) -> set[tuple[object, ...]]:
@@ -17,18 +116,32 @@ def list_claims(page: ListedPage) -> set[tuple[object, ...]]:
 
 
 def merge_pages(pages: Sequence[ListedPage]) -> ListedPage:
-    """Return each session that an honest gateway lists, in a state that an honest one has reached.
+    """Return each session that an honest gateway lists, in a state and with an age that one has reached.
 
-    Only its outcome proves whether a final session is done or refused.
+    Only its outcome proves whether a final session is done or refused. Raise UnavailableError if `pages` are
+    too few to tell a hidden session from an invented one.
     """
     claims: defaultdict[tuple[object, ...], dict[int, tuple[int, SessionInfo]]] = defaultdict(dict)
     for page_index, page in enumerate(pages):
         for age, item in enumerate(reversed(page.sessions)):
             claims[_get_identity(item)][page_index] = age, item
-    agreed = [list(items.values()) for items in claims.values() if len(items) > FAULT_BOUND]
-    agreed.sort(key=lambda items: -median(age for age, _ in items))
-    sessions = [_select_state([item for _, item in items]) for items in agreed]
-    return ListedPage(sessions, has_older=sum(page.has_older for page in pages) > FAULT_BOUND)
+    agreed = [items for items in claims.values() if len(items) > FAULT_BOUND]
+    if len(agreed) < len(claims) and len(pages) <= 2 * FAULT_BOUND:
+        raise UnavailableError(
+            f"only {len(pages)} gateways have listed their sessions, and they differ; retry"
+        )
+    agreed.sort(key=lambda items: -median(age for age, _ in items.values()))
+    sessions = [_select_state([item for _, item in items.values()]) for items in agreed]
+    ages = {
+        session.id: sorted(pages[index].age_seconds.get(session.id, 0.0) for index in items)[-1 - FAULT_BOUND]
+        for session, items in zip(sessions, agreed, strict=True)
+    }
+    older_count = sum(page.has_older for page in pages)
+    return ListedPage(sessions, older_count > (FAULT_BOUND if len(pages) > 2 * FAULT_BOUND else 0), ages)
+
+
+def _compute_cursor_key(query: SessionListQuery) -> bytes:
+    return compute_digest("list cursor", replace(query, limit=None))
 
 
 def _get_identity(session: SessionInfo) -> tuple[object, ...]:

@@ -20,7 +20,7 @@ from peermean.files.costs.file_records import SavedOptionStore
 from peermean.files.costs.submissions import ParsedFile, build_preview, parse_file
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
-from peermean.light.listing import list_claims, merge_pages
+from peermean.light.listing import SessionLister
 from peermean.light.process import LightProcess
 from peermean.light.state_copies import check_state_copies, record_request
 from peermean.light.store import COMPLETE_KEY
@@ -46,6 +46,8 @@ from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission
 
 REGISTER_READ_SECONDS = 3.0
+MAX_FETCH_COUNT = 50
+"""The outcomes that one list fetches. The next list continues with older ones."""
 _POLL_SECONDS = 0.01
 _ADMISSION_POLL_SECONDS = 0.2
 _REFUSAL_POLL_SECONDS = 0.5
@@ -71,20 +73,22 @@ class LightSessions:
         self._rosters = process.rosters
         self._store = process.store
         self._requests = UnsettledRequests(process.store)
+        self._lister = SessionLister(process)
         self._settled_queries: list[SessionListQuery] = []
 
     async def list_sessions(self, query: SessionListQuery) -> SessionList:
-        page = await self._poll_sessions(query)
-        sessions = page.sessions[-query.limit :] if query.limit else page.sessions
-        while query.limit is None and page.has_older and page.sessions:
-            page = await self._poll_sessions(replace(query, cursor=sessions[0].id))
-            sessions = page.sessions + sessions
-        for index, info in enumerate(sessions):
-            if self._store.read(_ANNOUNCEMENT_PREFIX + info.id):
-                sessions[index] = (await self._load_session(info)).info
-        if query.limit is None:
-            return SessionList(sessions)
-        return SessionList(sessions, next_cursor=sessions[0].id if page.has_older and sessions else None)
+        """An incomplete store fetches the newest outcomes that it lacks, to report this member's part."""
+        page = await self._lister.list_sessions(query)
+        sessions, fetch_count = page.sessions, 0
+        if sessions and not query.id_prefix:
+            await self._check_state_copies()
+        for index, info in reversed(list(enumerate(sessions))):
+            if self._store.read(_ANNOUNCEMENT_PREFIX + info.id) is None:
+                if info.status != "done" or self._store.read(COMPLETE_KEY) or fetch_count == MAX_FETCH_COUNT:
+                    continue
+                fetch_count += 1
+            sessions[index] = (await self._load_session(info)).info
+        return page
 
     async def get_session(self, session_id: str) -> SessionInfo:
         return (await self._find_session(session_id)).info
@@ -96,7 +100,7 @@ class LightSessions:
         """
         open_sessions = [info for info in sessions if info.status == "open"]
         if open_sessions:
-            await check_state_copies(self._store, self._gateways, self._rosters.list_gateways())
+            await self._check_state_copies()
         engines: dict[bytes, LightEngine] = {}
         for info in open_sessions:
             if info.input_state == "pending" or not self._store.read(COMPLETE_KEY):
@@ -252,24 +256,31 @@ class LightSessions:
             SessionListQuery(id_prefix=key) for key in self._requests.list_sessions() if key != info.id
         ]
         for query in filterfalse(self._settled_queries.__contains__, queries):
-            for other in (await self._poll_sessions(query)).sessions:
+            others = (await self._lister.poll_sessions(query)).sessions
+            if query.id_prefix and not others:
+                await self._settle_lost_session(query.id_prefix)
+            for other in others:
                 if other.is_final:
                     await self._load_session(other)
                     self._requests.delete_request(other.id)
             self._settled_queries.append(query)
 
-    async def _poll_sessions(self, query: SessionListQuery) -> light.ListedPage:
-        gateways = self._rosters.list_gateways()
-        pages = await self._gateways.poll_gateways(
-            gateways, light.ListQuery(query), light.ListedPage, list_claims
-        )
-        if len(pages) <= FAULT_BOUND:
-            self._rosters.check_not_refused()
-            raise UnavailableError(f"only {len(pages)} gateways have listed their sessions; retry")
-        return merge_pages(pages)
+    async def _settle_lost_session(self, session_id: str) -> None:
+        """Release the lock of a session that the nodes have forgotten in a joint restore."""
+        suffix = f"/unfinished/{session_id}"
+        for key in filter(lambda key: key.endswith(suffix), self._store.list_keys("roster/")):
+            query = light.LostSessionQuery(bytes.fromhex(key.split("/")[1]), bytes.fromhex(session_id))
+            claims = await self._gateways.poll_gateways(self._rosters.list_gateways(), query, int)
+            if version := next((item for item in claims if claims.count(item) > FAULT_BOUND), None):
+                engine = self._process.get_engine(await self._rosters.load_version(version))
+                engine.finish_lost_session(engine.registry.read_required_record(query.session_id))
+                self._requests.delete_request(session_id)
+
+    async def _check_state_copies(self) -> None:
+        await check_state_copies(self._store, self._gateways, self._rosters.list_gateways())
 
     async def _find_session(self, session_id: str) -> _Session:
-        for info in (await self._poll_sessions(SessionListQuery(id_prefix=session_id[:64]))).sessions:
+        for info in (await self._lister.poll_sessions(SessionListQuery(id_prefix=session_id[:64]))).sessions:
             if info.id == session_id:
                 return await self._load_session(info)
         raise NotFoundError(
@@ -286,7 +297,7 @@ class LightSessions:
                 f"session {session_id} was announced while this member had a key that it has lost, so its "
                 "input there can no longer change"
             )
-        await check_state_copies(self._store, self._gateways, self._rosters.list_gateways())
+        await self._check_state_copies()
         return session
 
     async def _load_session(self, info: SessionInfo) -> _Session:
@@ -309,7 +320,7 @@ class LightSessions:
             announcement = decode_announcement(data)
             if announcement.compute_session_id(engine.roster) != session_id:
                 raise ProtocolViolationError("the announcement belongs to another session")
-            record = engine.add_announcement(announcement)
+            record = engine.add_announcement(announcement, self._lister.announcement_times[session_id.hex()])
             self._store.write(_ANNOUNCEMENT_PREFIX + session_id.hex(), data)
             return record
 
@@ -320,7 +331,7 @@ class LightSessions:
     async def _fetch_outcome(self, engine: LightEngine, record: SessionRecord) -> bytes:
         session_id = record.session_id.hex()
         if self._requests.has_request(session_id):
-            await check_state_copies(self._store, self._gateways, self._rosters.list_gateways())
+            await self._check_state_copies()
 
         def add_outcome(outcome: bytes) -> bytes:
             engine.add_outcome(record, outcome, self._requests.may_be_outdated(session_id))

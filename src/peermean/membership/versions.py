@@ -154,9 +154,10 @@ class Roster:
         self.policy = self.draft.policy
         self.light_members = self.draft.get_extension().light_members
         self.total_member_count = self.member_count + len(self.light_members)
-        self.light_liar_bound = math.floor(
-            self.policy.membership_policy.light_liar_share * len(self.light_members)
-        )
+        liar_count = self.policy.membership_policy.light_liar_share * len(self.light_members)
+        self.version5_light_liar_bound = math.floor(liar_count)
+        self.light_liar_bound = max(self.version5_light_liar_bound, int(liar_count > 0))
+        """Never 0 for a positive share, since a few light members could then stand in for full ones."""
         self.neighbors = document.neighbors
         self.roster_id = roster_id or compute_roster_id(document)
         self.is_derived = False

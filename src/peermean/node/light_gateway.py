@@ -107,6 +107,8 @@ class LightGateway:
             return encode(self._add_rotation(name, query.proposal))
         if isinstance(query, light.ListQuery):
             return encode(await self._list_sessions(name, query.selection))
+        if isinstance(query, light.LostSessionQuery):
+            return encode(number) if (number := self._find_sealed_version(name, query)) else None
         for version in reversed(self._engines.versions):
             lifecycle = version.engine.lifecycle
             record = lifecycle.registry.get_record(query.session_id)
@@ -118,6 +120,20 @@ class LightGateway:
                 return version.engine.owner.get_outcome(query.session_id.hex())
             if proof := build_admission_proof(version.roster, lifecycle, query.session_id):
                 return encode(proof if isinstance(query, light.AdmissionQuery) else proof.generations)
+        return None
+
+    def _find_sealed_version(self, name: str, query: light.LostSessionQuery) -> int | None:
+        """A summary lists every session of its chain that has counted a member, or still may."""
+        for version in self._engines.versions:
+            roster = version.roster
+            if (
+                roster.roster_id.startswith(query.roster_id_prefix)
+                and roster.find_light_index(name) is not None
+            ):
+                summary = version.engine.chain.others.find_own_summary()
+                if summary and summary.is_sealed:
+                    is_listed = any(item.session_id == query.session_id for item in summary.sessions)
+                    return None if is_listed else roster.version
         return None
 
     def _update_token(self, name: str, token: light.StateToken | None) -> light.StateToken | None:
@@ -145,4 +161,11 @@ class LightGateway:
             if item.roster_version in rosters
             and rosters[item.roster_version].find_light_index(name) is not None
         ]
-        return light.ListedPage(sessions, has_older=bool(sessions and page.next_cursor))
+        registries = {item.roster.version: item.engine.lifecycle.registry for item in self._engines.versions}
+        ages = {
+            item.id: max(time.time() - record.announced_at, 0.0)
+            for item in sessions
+            if (registry := registries.get(item.roster_version))
+            and (record := registry.get_record(bytes.fromhex(item.id)))
+        }
+        return light.ListedPage(sessions, bool(sessions and page.next_cursor), ages)

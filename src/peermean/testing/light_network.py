@@ -60,8 +60,10 @@ class LightSimulation(Simulation):
         """Start the light `member`, with the announcement from the organizer."""
         self.restart(member)
         registry = self.nodes[0].engine.lifecycle.registry
-        announcement = registry.read_announcement(registry.read_required_record(bytes.fromhex(session_id)))
-        return self.get_light_engine(member).add_announcement(announcement)
+        record = registry.read_required_record(bytes.fromhex(session_id))
+        return self.get_light_engine(member).add_announcement(
+            registry.read_announcement(record), record.announced_at
+        )
 
     def open_light_session(self, member: int, session_id: str) -> SessionRecord:
         """Start the light `member`, and wait until it can deal."""

@@ -78,6 +78,9 @@ class AdmissionRequests(Component):
     def get_frame_handlers(self) -> FrameHandlers:
         return {AdmissionRequest: self._handle_request}
 
+    def verify_request(self, request: AdmissionRequest) -> None:
+        request.verify(self.services.roster)
+
     def request_admission(self, session_id: bytes) -> None:
         if session_id not in self.requests:
             signature = self.services.identity.sign(_compute_statement(session_id))
@@ -95,7 +98,7 @@ class AdmissionRequests(Component):
         is_new = request.session_id not in self.requests and self._is_pending(request.session_id)
         if is_new and peer not in self._muted_peers:
             self._muted_peers.add(peer)
-            request.verify(self.services.roster)
+            self.verify_request(request)
             self._muted_peers.remove(peer)
             self._add_request(request)
 

@@ -6,7 +6,6 @@ from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from peermean.crypto.signatures import verify_signature
 from peermean.decoding import ProtocolViolationError, UnknownKeyError
 from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.core.frames import BaseFrame
@@ -104,12 +103,8 @@ class SignatureFlood(Component, ABC):
         """A member that has replaced its key signs with the later one."""
         roster, lineage = self.services.roster, self.services.lineage
         for member, signature in signatures.items():
-            if member not in range(roster.member_count) or not (
-                verify_signature(roster.members[member].signing_key, statement, signature)
-                or any(
-                    verify_signature(key, statement, signature)
-                    for key in lineage.list_later_keys(roster, member).values()
-                )
+            if member not in range(roster.member_count) or not lineage.verify_any_key(
+                roster, member, statement, signature
             ):
                 state.is_muted = True
                 raise UnknownKeyError(f"the statement of member {member} is not signed by it")

@@ -23,14 +23,15 @@ def create_plan(
 ) -> Plan:
     if is_version2_history(history):
         history = convert_version2_summary(history, spec.lane_names, spec.bounds, spec.decimals)
-    policy = roster.policy
+    policy, is_version5 = roster.policy, format_version == version5.FORMAT_VERSION
+    liar_bound = roster.version5_light_liar_bound if is_version5 else roster.light_liar_bound
     return PLAN_TYPES[format_version](
         spec,
         roster.total_member_count,
         policy.contributor_threshold,
         history,
         policy.session_policy.persistent_noise,
-        LightPopulation(len(roster.light_members), roster.light_liar_bound),
+        LightPopulation(len(roster.light_members), liar_bound),
     )
 
 

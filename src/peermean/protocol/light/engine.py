@@ -19,7 +19,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.admission import AdmissionRequests
 from peermean.protocol.chain.inputs import ConfirmationCallback, InputRequests, find_repeat_error
-from peermean.protocol.chain.refusals import HALF_OPENED_REASON
+from peermean.protocol.chain.refusals import HALF_OPENED_REASON, LOST_SESSION_REASON
 from peermean.protocol.components.component import FrameHandler
 from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.frames import BaseFrame, ProbeReply
@@ -60,10 +60,13 @@ from peermean.statistics.submission import Submission
 class _SparseRegistry(Registry):
     """It has only the sessions that the owner has used, so each is stored under its ID, as a fork is."""
 
-    def add_session(self, roster: Roster, announcement: Announcement) -> SessionRecord:
+    def add_session(self, roster: Roster, announcement: Announcement, announced_at: float) -> SessionRecord:
         spec = verify_announcement(roster, announcement)
         self.announcement_counts[announcement.organizer] = announcement.sequence + 1
-        return self.add_announcement(announcement, spec, b"")
+        record = self.add_announcement(announcement, spec, b"")
+        record.announced_at = announced_at
+        self.save_record(record)
+        return record
 
     def _record_fork(self, record: SessionRecord) -> None:
         return
@@ -149,9 +152,10 @@ class LightEngine:
             job()
         return job is not None
 
-    def add_announcement(self, announcement: Announcement) -> SessionRecord:
-        session_id = announcement.compute_session_id(self.roster)
-        return self.registry.get_record(session_id) or self.registry.add_session(self.roster, announcement)
+    def add_announcement(self, announcement: Announcement, announced_at: float) -> SessionRecord:
+        """`announced_at` is the Unix time of its arrival at the gateways, for `min_period_hours`."""
+        record = self.registry.get_record(announcement.compute_session_id(self.roster))
+        return record or self.registry.add_session(self.roster, announcement, announced_at)
 
     def request_admission(self, record: SessionRecord) -> None:
         """Ask for the admission of a session that waits for an earlier one of its topic."""
@@ -251,11 +255,19 @@ class LightEngine:
         if verified.refusal is None:
             record.exclusion_reason = verified.find_exclusion_reason(self.roster, own_index)
             record.is_counted = record.exclusion_reason is None
-        self.registry.finish_session(record, verified.refusal)
+        self._finish_session(record, verified.refusal, may_be_outdated)
+
+    def finish_lost_session(self, record: SessionRecord) -> None:
+        """Release the lock of a session that no node knows. It may have had a result, so it stays charged."""
+        is_charged = self.submissions.locks.get_lock(record).charge is not None
+        self._finish_session(record, LOST_SESSION_REASON, may_be_outdated=False)
+        if is_charged:
+            self.submissions.exposure.record_lost_contribution(record.topic, record.closes_at)
+
+    def _finish_session(self, record: SessionRecord, refusal: str | None, may_be_outdated: bool) -> None:
+        self.registry.finish_session(record, refusal)
         self.inputs.finish_session(record, may_be_outdated)
-        self.submissions.locks.settle_lock(
-            record, bool(record.is_counted), verified.refusal == HALF_OPENED_REASON
-        )
+        self.submissions.locks.settle_lock(record, bool(record.is_counted), refusal == HALF_OPENED_REASON)
         self.entry.finish_session(record.session_id)
 
     def _await_request(self, record: SessionRecord, has_input: bool, on_done: ConfirmationCallback) -> None:

@@ -149,6 +149,13 @@ class Lineage:
         keys = {version: self.find_signing_key(roster, member, version) for version in versions}
         return {version: key for version, key in keys.items() if key is not None}
 
+    def verify_any_key(self, roster: Roster, member: int, statement: bytes, signature: bytes) -> bool:
+        """Return whether `member` has signed with its key in `roster`, or with a later one if it is full."""
+        if verify_signature(roster.all_members[member].signing_key, statement, signature):
+            return True
+        later_keys = () if roster.is_light(member) else self.list_later_keys(roster, member).values()
+        return any(verify_signature(key, statement, signature) for key in later_keys)
+
     def is_key_replaced(self, roster: Roster, member: int, statement: bytes, signature: bytes) -> bool:
         """Return whether the verified `signature` of `member` is by another key than its newest one."""
         later_keys = list(self.list_later_keys(roster, member).values())

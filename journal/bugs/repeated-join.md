@@ -1,0 +1,6 @@
+# A repeated `join` ignored another listening address
+
+- **Found by** a model that tested the commands after 0.5.0.
+- **Cause.** Only the first run writes the configuration.
+- **Fix.** Another `--listen-address` or `--api-address` is an error that names the file. Rewriting it would lose the operator's comments.
+- **Test.** `tests/alliance/test_repeated_join.py`.

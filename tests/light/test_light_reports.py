@@ -1,0 +1,103 @@
+"""Answers to a light member that must equal a full member's, on node processes."""
+
+import json
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+from peermean.api.config import load_config
+from peermean.client import Client
+from peermean.errors import ConflictError
+from tests.alliance.support import create_file
+from tests.cli.support import run_command
+from tests.node.support import wait_until
+from tests.open_bugs.clusters import (
+    amend_roster,
+    announce_session,
+    capture_output,
+    finish_session,
+    run_members,
+    submit_costs,
+)
+
+PERIOD_SECONDS = 10
+
+
+@pytest.fixture(scope="module")
+def members(tmp_path_factory):
+    with run_members(tmp_path_factory.mktemp("cluster"), light_member_count=3) as running_members:
+        yield running_members
+
+
+def test_alliance_status_reports_no_running_node_as_unreachable(members):
+    config_file = members[0].light_members[0].config_file
+    output = capture_output("alliance", "status", "--config", config_file)
+    assert "only a full member" in output
+    assert "unreachable" not in output
+
+
+@pytest.mark.parametrize("light_count", [0, 3])
+def test_lane_with_two_full_and_few_light_members_is_withheld(members, light_count):
+    cluster, clients = members
+    lanes = [{"lane": name, "min": 400, "max": 6000} for name in ("A-B", "C-D")]
+    session_id = announce_session(clients, f"thin-{light_count}", lanes=lanes, mode="exact")
+    submit_costs(clients[2:], session_id)
+    data = create_file(1800) + b"C-D,900\n"
+    for client in clients[:2]:
+        client.submit_file(session_id, data, allow_repeat=True)
+    for member in cluster.light_members[:light_count]:
+        with Client.from_config(member.config_file) as client:
+            client.submit_file(session_id, data, allow_repeat=True)
+    assert finish_session(clients, session_id).lanes[1].mean is None
+
+
+def test_list_shows_a_counted_input_after_a_replaced_key(tmp_path):
+    with run_members(tmp_path / "cluster", light_member_count=1) as (cluster, clients):
+        session_id, member = announce_session(clients, "van"), cluster.light_members[0]
+        with Client.from_config(member.config_file) as client:
+            submit_costs([*clients, client], session_id)
+        finish_session(clients, session_id)
+        run_command("init", member.name, "--light", "--directory", tmp_path)
+        amend_roster(clients, update=[json.loads((tmp_path / f"{member.name}.request.json").read_bytes())])
+        config_file, roster_file = tmp_path / "peermean.toml", tmp_path / "roster.json"
+        run_command("roster", "export", "-o", roster_file, "--config", cluster.nodes[0].config_file)
+        run_command("roster", "install", roster_file, "--config", config_file)
+        with Client.from_config(config_file) as client:
+            (listed,), status = client.list_sessions(), client.get_session(session_id)
+    assert status.is_counted
+    assert (listed.has_input, listed.is_counted) == (status.has_input, status.is_counted)
+
+
+def test_min_period_hours_counts_from_the_announcements(tmp_path):
+    """The member first sees both sessions at once, more than a period after the first announcement."""
+    with run_members(tmp_path, light_member_count=1) as (cluster, clients):
+        amend_roster(clients, settings={"min_period_hours": PERIOD_SECONDS / 3600})
+        first_id = announce_session(clients, "van", "1")
+        time.sleep(PERIOD_SECONDS)
+        second_id = announce_session(clients, "van", "2")
+        with Client.from_config(cluster.light_members[0].config_file) as client:
+            for session_id in first_id, second_id:
+                submit_costs([client], session_id)
+            assert client.get_session(second_id).input_state == "committed"
+
+
+def test_period_of_a_session_that_a_joint_restore_has_lost_takes_an_input(tmp_path):
+    with run_members(tmp_path / "cluster", light_member_count=1) as (cluster, clients):
+        for node in cluster.nodes:
+            run_command("node", "backup", tmp_path / node.name, "--config", node.config_file)
+        with Client.from_config(cluster.light_members[0].config_file) as client:
+            client.submit_file(announce_session(clients, "van"), create_file(1800))
+            with pytest.raises(ConflictError, match="already have a submission"):
+                client.submit_file(announce_session(clients, "van", decimals=1), create_file(1900))
+            cluster.stop()
+            for node in cluster.nodes:
+                shutil.rmtree(state_directory := load_config(Path(node.config_file)).state_directory)
+                state_directory.mkdir(0o700)
+                (tmp_path / node.name).rename(state_directory / "store.db")
+            cluster.start()
+            session_id = announce_session(clients, "van")
+            wait_until(lambda: client.submit_file(session_id, create_file(1800)))
+        submit_costs(clients, session_id)
+        assert not finish_session(clients, session_id).excluded

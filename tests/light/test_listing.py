@@ -1,0 +1,88 @@
+"""A light member's view of the sessions does not depend on when it, or each gateway, has learned of them."""
+
+import asyncio
+import random
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from peermean.api.documents import SessionInfo, SessionListQuery
+from peermean.api.light import ListedPage
+from peermean.errors import InvalidInputError, UnavailableError
+from peermean.light import listing
+from peermean.light.listing import SessionLister, merge_pages
+
+SESSIONS = [
+    SessionInfo(f"{index:064}", f"topic {index}", "1", "open", None, "", False, None, [], roster_version=1)
+    for index in range(40)
+]
+
+
+def create_lister(orders, seed=0):
+    """Each gateway lists the sessions in one of `orders`. They answer in another order each time."""
+    generator, values = random.Random(seed), {}
+
+    async def query_gateway(sessions, request, reply_type):
+        query = request.selection
+        for _ in range(generator.randrange(0, 100, 10)):
+            await asyncio.sleep(0)
+        end = next((index for index, item in enumerate(sessions) if item.id == query.cursor), len(sessions))
+        page = sessions[max(end - query.limit, 0) : end]
+        return ListedPage(page, end > query.limit, {item.id: 60.0 for item in page if item in SESSIONS})
+
+    process = SimpleNamespace(
+        gateways=SimpleNamespace(query_gateway=query_gateway),
+        rosters=SimpleNamespace(list_gateways=lambda: orders),
+        store=SimpleNamespace(read=values.get, write=values.__setitem__),
+    )
+    return SessionLister(process)
+
+
+@pytest.mark.parametrize("limit", [None, 1, 5])
+@pytest.mark.parametrize("returned_count", [0, 3, 4])
+def test_pages_list_every_session_once(monkeypatch, returned_count, limit):
+    """A gateway that was off has fetched the sessions of one organizer, and then those of the other."""
+    monkeypatch.setattr(listing, "MAX_LISTED_SESSION_COUNT", 7)
+    orders = [SESSIONS] * (8 - returned_count) + [SESSIONS[::2] + SESSIONS[1::2]] * returned_count
+    lister, query, listed_ids = create_lister(orders), SessionListQuery(limit), []
+    for _ in SESSIONS:
+        page = asyncio.run(lister.list_sessions(query))
+        listed_ids += [item.id for item in page.sessions]
+        if not page.next_cursor:
+            break
+        assert len(page.sessions) == limit
+        query = replace(query, cursor=page.next_cursor)
+    assert sorted(listed_ids) == [item.id for item in SESSIONS]
+
+
+def test_later_announcement_shifts_no_page():
+    lister = create_lister([sessions := SESSIONS.copy()] * 8)
+    query = SessionListQuery(5, asyncio.run(lister.list_sessions(SessionListQuery(5))).next_cursor)
+    sessions.append(replace(SESSIONS[0], id="f" * 64))
+    assert asyncio.run(lister.list_sessions(query)).sessions == SESSIONS[30:35]
+    with pytest.raises(InvalidInputError, match="not a recent next_cursor"):
+        asyncio.run(lister.list_sessions(replace(query, topic="other")))
+
+
+def test_new_nodes_among_the_gateways_hide_no_earlier_session():
+    for seed in range(10):
+        lister = create_lister([SESSIONS] * 3 + [SESSIONS[30:]] * 5, seed)
+        assert len(asyncio.run(lister.list_sessions(SessionListQuery())).sessions) == len(SESSIONS)
+
+
+@pytest.mark.parametrize("answer_count", [3, 4, 5])
+def test_two_gateways_cannot_hide_a_session(answer_count):
+    lister = create_lister([[]] * 2 + [SESSIONS] * (answer_count - 2))
+    if answer_count < 5:
+        with pytest.raises(UnavailableError, match="they differ"):
+            asyncio.run(lister.list_sessions(SessionListQuery()))
+    else:
+        assert asyncio.run(lister.list_sessions(SessionListQuery())).sessions == SESSIONS
+
+
+@pytest.mark.parametrize("false_age_seconds", [0, 1e9])
+def test_two_gateways_cannot_forge_the_age_of_a_session(false_age_seconds):
+    ages = [false_age_seconds] * 2 + [100, 101, 102]
+    pages = [ListedPage(SESSIONS[:1], False, {SESSIONS[0].id: age}) for age in ages]
+    assert 100 <= merge_pages(pages).age_seconds[SESSIONS[0].id] <= 102
