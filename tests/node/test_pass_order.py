@@ -7,9 +7,11 @@ from types import SimpleNamespace
 import pytest
 
 from peermean.api.documents import SessionInfo
+from peermean.errors import ConflictError
 from peermean.membership.identity import Identity
 from peermean.membership.policy import Policy, SessionPolicy
 from peermean.membership.roster import create_local_roster
+from peermean.node.passes.answers import PassAnswerer
 from peermean.node.passes.progress import Progress, ProgressReader
 from peermean.protocol.chain.refusals import CANCELLATION_REASON, compute_min_input_count
 from peermean.protocol.core.slots import compute_consensus_id
@@ -45,9 +47,16 @@ class StoredSessions:
 
     def __init__(self, attempts):
         self.attempts = attempts
+        self.late_ids = set()
+        """The attempts that were announced after all others had finished."""
 
     def find_rows(self, query):
-        return [SimpleNamespace(id=bytes.fromhex(item.id)) for item in self.attempts]
+        return [
+            SimpleNamespace(
+                id=bytes.fromhex(item.id), announced_at=2 * (item.id in self.late_ids), finished_at=1
+            )
+            for item in self.attempts
+        ]
 
     def get_session(self, session_id):
         first = SessionInfo(FIRST_ID, "", "", "done", None, "", False, None, [], roster_version=1)
@@ -104,6 +113,26 @@ def test_every_order_of_arrival_gives_one_report(attempts, status, result_index)
     assert report.status == status
     expected_ids = [] if result_index is None else [attempts[result_index].id]
     assert [item.session for item in report.passes[1:]] == expected_ids
+
+
+@pytest.mark.parametrize("refusals", [[(1, "cancelled")], [(1, "refused"), (2, "refused"), (3, "refused")]])
+def test_stop_awaits_an_earlier_attempt_whose_result_would_override_it(refusals):
+    sessions = StoredSessions([create_attempt(4, "open", 2), *(create_attempt(*item) for item in refusals)])
+    reader = ProgressReader(sessions)
+    assert read_report(reader).status == "running"
+    with pytest.raises(ConflictError, match="no pass of session"):
+        asyncio.run(PassAnswerer(sessions, reader, None, ()).get_question(FIRST_ID))
+    for state, status in (("refused", "stopped"), ("done", "done")):
+        sessions.attempts[0] = create_attempt(4, state, 2)
+        assert read_report(ProgressReader(sessions)).status == status
+
+
+@pytest.mark.parametrize("roster_version", [1, 2])
+@pytest.mark.parametrize("state", ["open", "running", "refused"])
+def test_attempt_after_a_stop_does_not_resume_the_session(state, roster_version):
+    sessions = StoredSessions([create_attempt(1, "cancelled"), create_attempt(2, state, roster_version)])
+    sessions.late_ids.add(sessions.attempts[1].id)
+    assert read_report(ProgressReader(sessions)).status == "stopped"
 
 
 def test_later_pass_needs_as_many_inputs_as_the_first():

@@ -30,7 +30,9 @@ async def run_due_actions(sessions, store):
     """Start a runner, and stop it once its first actions have ended."""
     identity, engines = Mock(), Mock(status_listeners=[])
     identity.name = NAMES[0]
-    passes = runner.PassRunner(Mock(standing_submissions=()), identity, engines, sessions, Mock(), store)
+    passes = runner.PassRunner(
+        Mock(standing_submissions=()), identity, engines, sessions, Mock(), Mock(), store
+    )
     task = asyncio.create_task(passes.run())
     await asyncio.sleep(0)
     await asyncio.gather(*passes._tasks.values())

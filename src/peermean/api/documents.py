@@ -169,7 +169,8 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
 
     `duplicate_keys` names the members of which two nodes ran in the last minute, and `silent_links` those
     whose connection is open but does not answer. `pending_inputs` are the sessions whose `input_state` is
-    `pending`: while it has none, switching the node off changes no input.
+    `pending`, or that await a standing submission or further passes from this node. While it has none,
+    switching the node off changes no input.
     """
 
     name: str

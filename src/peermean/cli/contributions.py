@@ -15,6 +15,7 @@ _COLUMN_TITLES = {
     "volume_cap": "cap",
     "volume": "contributed volume",
 }
+_PROFIT_TITLES = {"submitted_cost": "your preferred price", "submitted_volume": "your volume * elasticity"}
 
 
 def show_contribution(
@@ -23,6 +24,7 @@ def show_contribution(
     """Show what your node contributed to a result, and which values were limited. Confidential."""
     with Client.from_config(config_file) as client:
         report = client.get_contribution(resolve_session_id(client, session))
+        is_profit = client.get_spec(report.id).needs_fleet
     if as_json:
         print_json(report)
         return
@@ -33,7 +35,8 @@ def show_contribution(
             if any(getattr(lane, field) is not None for lane in report.lanes)
         ]
         rows = ([getattr(lane, field) for field in fields] for lane in report.lanes)
-        print_table([_COLUMN_TITLES[field] for field in fields], rows)
+        titles = _COLUMN_TITLES | (_PROFIT_TITLES if is_profit else {})
+        print_table([titles[field] for field in fields], rows)
         print()
     print_limits(report.limits)
     if not report.limits:

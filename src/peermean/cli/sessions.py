@@ -38,6 +38,7 @@ _INPUT_STATE_ADVICE = {
     "pending": "the latest submission or withdrawal is not confirmed; keep the node running, or repeat it",
     "committed": "other members hold its shares; it is safe to switch off",
 }
+_AUTOMATIC_INPUT_ADVICE = "a standing submission or further passes are due; keep the node running"
 
 app = typer.Typer(no_args_is_help=True, help="Run sessions through your node, or as a light member.")
 
@@ -135,7 +136,9 @@ def _describe_submission(session: SessionInfo) -> str:
     return "yes" if session.has_input or session.input_state == "committed" else "no"
 
 
-def _list_input_state_lines(session: SessionInfo) -> list[str]:
+def _list_input_state_lines(session: SessionInfo, awaits_node: bool) -> list[str]:
+    if awaits_node and session.input_state != "pending":
+        return [f"Input:     {session.input_state} ({_AUTOMATIC_INPUT_ADVICE})"]
     if session.is_final or session.input_state is msgspec.UNSET:
         return []
     return [f"Input:     {session.input_state} ({_INPUT_STATE_ADVICE[session.input_state]})"]
@@ -242,7 +245,7 @@ def withdraw_input(
 ) -> None:
     """Take back your submission before the session closes."""
     with Client.connect_for_command(config_file) as client:
-        _print_session(client.withdraw_input(resolve_session_id(client, session)), as_json)
+        _print_session(client, client.withdraw_input(resolve_session_id(client, session)), as_json)
 
 
 @app.command("close")
@@ -251,7 +254,7 @@ def close_session(
 ) -> None:
     """End the submission window now. Only the session's organizer can."""
     with Client.from_config(config_file) as client:
-        _print_session(client.close_session(resolve_session_id(client, session)), as_json)
+        _print_session(client, client.close_session(resolve_session_id(client, session)), as_json)
 
 
 @app.command("cancel")
@@ -265,9 +268,9 @@ def cancel_session(
     with Client.from_config(config_file) as client:
         session_id = client.cancel_session(resolve_session_id(client, session)).id
         final_session = watch_session(client, session_id, timeout_seconds)
-    if final_session.status == "done":
-        raise ConflictError(f"the cancellation came too late, and session {session_id} has a result")
-    _print_session(final_session, as_json)
+        if final_session.status == "done":
+            raise ConflictError(f"the cancellation came too late, and session {session_id} has a result")
+        _print_session(client, final_session, as_json)
 
 
 @app.command("status")
@@ -279,7 +282,7 @@ def show_status(
         session_id = resolve_session_id(client, session)
         try:
             info = client.get_session(session_id)
-            _print_session(info, as_json)
+            _print_session(client, info, as_json)
             if info.status == "open" and not as_json:
                 _print_cost_definition(client, session_id, sys.stdout)
         except NotFoundError:  # The search raises UnavailableError if the node is still fetching sessions.
@@ -297,11 +300,11 @@ def watch_progress(
     """Show progress until the session is done or refused."""
     with Client.from_config(config_file) as client:
         final_session = watch_session_by_prefix(client, session, timeout_seconds)
-    _print_session(final_session, as_json)
+        _print_session(client, final_session, as_json)
     check_not_refused(final_session)
 
 
-def _print_session(session: SessionInfo, as_json: bool) -> None:
+def _print_session(client: Client, session: SessionInfo, as_json: bool) -> None:
     if as_json:
         print_json(session)
         return
@@ -310,7 +313,7 @@ def _print_session(session: SessionInfo, as_json: bool) -> None:
         f"Topic:     {session.topic}, period {session.period}",
         f"Status:    {describe_state(session)}",
         f"Submitted: {_describe_submission(session)}",
-        *_list_input_state_lines(session),
+        *_list_input_state_lines(session, session.id in client.get_node().pending_inputs),
     ]
     if session.is_counted is not None:
         reason = f" ({session.exclusion_reason})" if session.exclusion_reason else ""

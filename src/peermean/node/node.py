@@ -72,10 +72,12 @@ class Node:
         self.engines.statistics_listener = self.figures.create_writer
         self.light_gateway = LightGateway(self.engines, self.sessions)
         self.turnout = TurnoutPoll(self.engines, self.sessions, identity.name)
-        self.passes = PassRunner(config, identity, self.engines, self.sessions, self.turnout, self.store)
         self.schedules = ScheduleStore(self.store, self.sessions, identity.name)
         self.earlier_results = EarlierResultExchange(
             self.engines, self.sessions, identity.name, lambda: roster_watcher.rosters
+        )
+        self.passes = PassRunner(
+            config, identity, self.engines, self.sessions, self.turnout, self.earlier_results, self.store
         )
         self.engines.transport.release = SOFTWARE_VERSION
         self.engines.transport.is_node_ready = lambda: self.get_health().status == "ready"
@@ -160,7 +162,12 @@ class Node:
     def get_engine_counters(self) -> Counter[str]:
         return sum((version.engine.counters for version in self.engines.versions), Counter())
 
-    def describe(self, shows_own_costs: bool = False) -> NodeInfo:
+    async def describe(self, shows_own_costs: bool = False) -> NodeInfo:
+        due_ids = []
+        if self.engines.is_loaded:
+            due_ids = (
+                await self._automation.list_awaiting_sessions() + await self.passes.list_awaiting_sessions()
+            )
         current = self.engines.current
         rejections = [f"roster file {name}: {error}" for name, error in self._roster_watcher.errors.items()]
         if self.engines.is_loaded and self.engines.roster_exchange.is_stale:
@@ -204,7 +211,7 @@ class Node:
             state_loss=state_loss,
             duplicate_keys=duplicate_names,
             silent_links=self.engines.transport.list_silent_members(),
-            pending_inputs=self.sessions.list_pending_inputs(),
+            pending_inputs=list(dict.fromkeys(self.sessions.list_pending_inputs() + due_ids)),
         )
 
     async def _install_rosters(self) -> None:

@@ -141,7 +141,7 @@ class ExportWatcher:
 
     def __init__(self) -> None:
         self._observations: dict[Path, _Observation] = {}
-        self._access = FileAccess()
+        self._access, self._status_access = FileAccess(), FileAccess()
 
     async def read_export(self, file: Path) -> ExportFile | None:
         """Return None if `file` may have changed in the last MIN_FILE_AGE_SECONDS.
@@ -150,6 +150,16 @@ class ExportWatcher:
         """
         observation = self._observations.setdefault(file, _Observation())
         return await self._access.run_read(file, partial(_observe_file, file, observation))
+
+    async def read_current_version(self, file: Path) -> bytes | None:
+        """Return the version that `read_export` returned last, or None if `file` may have changed since."""
+        try:
+            status = await self._status_access.run_read(file, file.stat)
+        except (OSError, UnavailableError):
+            return None
+        observation = self._observations.get(file, _Observation())
+        is_current = observation.is_read and observation.signature == _get_signature(status)
+        return observation.export.version if is_current and observation.export else None
 
     def forget_other_files(self, files: Container[Path]) -> None:
         self._observations = {file: item for file, item in self._observations.items() if file in files}

@@ -94,12 +94,16 @@ class Automation:
             self.errors[name] = f"{name}: {_FAST_CLOCK_MESSAGE}"
             self._alerts.record_failure(session.id, STANDING_FAILURE_REASON)
         for session_id, action in self._standing.schedule_actions(sessions):
-            error = await self._run_action(get_action_name(session_id), action())
-            if error is None or self._is_expected_wait(session_id, error):
+            is_expected = partial(self._is_expected_wait, session_id)
+            error = await self._run_action(get_action_name(session_id), action(), is_expected)
+            if error is None or is_expected(error):
                 self._alerts.clear_failure(session_id, STANDING_FAILURE_REASON)
             else:
                 self._alerts.record_failure(session_id, STANDING_FAILURE_REASON)
         self.errors |= self._standing.list_notices()
+
+    async def list_awaiting_sessions(self) -> list[str]:
+        return await self._standing.list_awaiting_sessions()
 
     def stop(self) -> None:
         if self._announcement_task is not None:
@@ -134,14 +138,19 @@ class Automation:
         for name, action in actions:
             await self._run_action(name, action())
 
-    async def _run_action(self, name: str, action: Coroutine[Any, Any, None]) -> Exception | None:
-        """Return the error of a failed `action`."""
+    async def _run_action(
+        self,
+        name: str,
+        action: Coroutine[Any, Any, None],
+        is_expected: Callable[[Exception], bool] = lambda error: False,
+    ) -> Exception | None:
+        """Return the error of a failed `action`. One that `is_expected` is not logged."""
         try:
             await run_guarded(self._engines.scheduler.guard, action, ("action", name))
             self.errors.pop(name, None)
         except (PeermeanError, OSError) as error:
             self.errors[name] = f"{name}: {error}"
-            if self._previous_errors.get(name) != self.errors[name]:
+            if self._previous_errors.get(name) != self.errors[name] and not is_expected(error):
                 # The message can quote a cost, so it goes to the API and not to the log.
                 logger.warning("automatic action failed; see `peermean node status`", extra={"action": name})
             return error

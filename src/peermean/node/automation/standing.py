@@ -202,6 +202,19 @@ class StandingSubmitter:
                 yield follower.session_id, partial(self._follow_file, follower)
                 elapsed_seconds[queue] += time.monotonic() - follower.attempted_seconds
 
+    async def list_awaiting_sessions(self) -> list[str]:
+        """Return the open sessions whose input is not known to have the values of the rule's current file."""
+        unfinished = self._sessions.list_unfinished_sessions() if self._rules else []
+        session_ids = [session.id for session in unfinished if self._follows_file(session)]
+        return [session_id for session_id in session_ids if not await self._is_applied(session_id)]
+
+    async def _is_applied(self, session_id: str) -> bool:
+        follower = self._followers.get(session_id)
+        if follower is None or follower.applied_version is None:
+            return False
+        file = get_source_file(follower.rule, follower.period)
+        return await self._watcher.read_current_version(file) == follower.applied_version
+
     def list_notices(self) -> dict[str, str]:
         """Describe the inputs that differ from their files."""
         notices = self._sessions.standing_notices.list_notices(self._rules)

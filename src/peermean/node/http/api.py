@@ -127,7 +127,7 @@ class _Handlers:
         return _encode_response(build_openapi_document(SOFTWARE_VERSION))
 
     async def get_node(self, request: web.Request) -> web.Response:
-        node = self._node.describe(_parse_query(request, NodeQuery).own_costs)
+        node = await self._node.describe(_parse_query(request, NodeQuery).own_costs)
         return _encode_response(msgspec.structs.replace(node, token_role=request[TOKEN_KEY].role))
 
     async def list_alerts(self, request: web.Request) -> web.Response:

@@ -23,6 +23,10 @@ from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
 from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 
 MAX_ROW_COUNT = 250_000
+PROFIT_NOTE = (
+    "The benchmark and own_cost are preferred prices of a profit session's first pass, and not costs. "
+    "`peermean session prices` has its final prices."
+)
 
 _ORDER_OPERATORS = {">=": operator.ge, "<=": operator.le}
 
@@ -162,7 +166,7 @@ def _build_comparison(periods: Sequence[_Period], period_count: int, query: Comp
             period.session.period,
             previous.session.period if previous else None,
             period.figures.protections,
-            period.figures.notes,
+            period.figures.notes + [PROFIT_NOTE] * period.spec.needs_fleet,
         )
         for previous, period in pairs
     ]

@@ -24,6 +24,7 @@ SCAN_OVERLAP_SECONDS = 60
 MAX_FAILURE_COUNT = 4096
 STANDING_FAILURE_REASON = "the standing submission has failed; `peermean node status` shows why"
 _REQUEST_FAILURE_REASON = "the latest submission or withdrawal has failed; its response had the cause"
+_EMPTY_INPUT_REASON = "the result has none of this member's costs, because its standing input had no lanes"
 _PENDING_REASON = "too few members have confirmed the latest submission or withdrawal; keep the node running"
 
 
@@ -71,7 +72,9 @@ class AlertMonitor:
             for kind, reason in self._list_conditions(session)
         ]
         for session in self._list_uncounted_sessions():
-            if session.status == "done":
+            if session.is_counted:
+                alerts.append(_create_alert(session, "not_counted", _EMPTY_INPUT_REASON))
+            elif session.status == "done":
                 reason = f"the result omits this member: {session.exclusion_reason}"
                 alerts.append(_create_alert(session, "not_counted", reason))
             elif not self._has_other_input(session):
@@ -105,6 +108,13 @@ class AlertMonitor:
         record = self._get_engine(session).lifecycle.registry.get_record(bytes.fromhex(session.id))
         return record is not None and record.may_have_lost_input
 
+    def _has_empty_input(self, session: SessionInfo) -> bool:
+        """Return whether the result counts the input without lanes that stands for a rejected file."""
+        if session.is_counted and self._sessions.accepts_automatic_input(session.id):
+            with contextlib.suppress(NotFoundError):
+                return not self._sessions.get_submission(session.id).present.any()
+        return False
+
     def _is_closing(self, session: SessionInfo) -> bool:
         """A withdrawal is a decision, so it needs no reminder."""
         engine = self._get_engine(session)
@@ -122,7 +132,8 @@ class AlertMonitor:
             session = self._sessions.get_session(row.id.hex())
             is_uncounted = session.is_counted is False or session.reason == LOST_SESSION_REASON
             has_request = session.has_input or session.id in self._failure_reasons
-            if is_uncounted and (has_request or self._may_have_lost_input(session)):
+            is_omitted = is_uncounted and (has_request or self._may_have_lost_input(session))
+            if is_omitted or self._has_empty_input(session):
                 self._uncounted_sessions[session.id] = session
         self._scanned_until_seconds = now_seconds
         self._uncounted_sessions = {

@@ -3,6 +3,9 @@
 No neighbor is trusted. Each roster is pinned by its successor's `previous_id` and authorized by its
 predecessor, and each outcome is verified against its roster. The lists of all neighbors are merged, so one
 honest neighbor with a result suffices.
+
+The prices of a profit session derive from all its later passes, refused ones included. A member that the
+first pass has counted gets those whatever the policy, as it would if it had only been absent.
 """
 
 import asyncio
@@ -31,9 +34,10 @@ from peermean.node.runtime.peer_requests import (
     download_outcome,
 )
 from peermean.protocol.core.frames import encode
-from peermean.protocol.sessions.outcome import read_announcement, verify_outcome
+from peermean.protocol.sessions.outcome import VerifiedOutcome, read_announcement, verify_outcome
+from peermean.statistics.profit.search import PASS_TOPIC_MARK
 from peermean.statistics.spec import decode_encoded_spec
-from peermean.storage.session_table import SessionFilter
+from peermean.storage.session_table import SessionFilter, SessionRow
 
 REQUEST_TIMEOUT_SECONDS = 10.0
 MAX_LISTED_RESULTS = 500_000
@@ -91,9 +95,7 @@ class EarlierResultExchange:
             raise ForbiddenError(
                 f"the policy of roster version {roster.version} sets share_earlier_results to false"
             )
-        neighbors = [
-            roster.members[index].name for index in roster.neighbors[roster.get_index(self._own_name)]
-        ]
+        neighbors = self._list_neighbors(roster)
         owners = {version.roster.version: version.engine.owner for version in self._engines.versions}
         fetched_count = unavailable_count = 0
         async with self._fetch_lock:
@@ -111,10 +113,32 @@ class EarlierResultExchange:
             await self._sessions.wait_until_durable()
         return EarlierResults(self._results.list_sessions(), fetched_count, unavailable_count)
 
+    async def fetch_missed_passes(self, first_version: int) -> None:
+        """Fetch this member's later passes from the versions since `first_version` that have suspended it."""
+        rosters = [
+            roster
+            for roster in self._list_installed_rosters()
+            if roster.version >= first_version and roster.find_index(self._own_name) is None
+        ]
+        if not rosters or self._engines.current is None:
+            return
+        neighbors = self._list_neighbors(self._engines.current.roster)
+        async with self._fetch_lock:
+            self._unresponsive_names.clear()
+            self._wasted_seconds.clear()
+            for roster in rosters:
+                if self._results.find_roster(roster.version) is None:
+                    self._results.add_roster(roster)
+                await self._fetch_version(roster, neighbors, is_for_own_passes=True)
+            await self._sessions.wait_until_durable()
+
+    def _list_neighbors(self, roster: Roster) -> list[str]:
+        return [roster.members[index].name for index in roster.neighbors[roster.get_index(self._own_name)]]
+
     def _list_own_results(self, roster: Roster) -> set[str]:
         rows = self._sessions.find_rows(SessionFilter(roster_versions=(roster.version,)))
-        done_ids = (row.id.hex() for row in rows if row.status == "done")
-        return {session_id for session_id in done_ids if not self._results.find_session(session_id)}
+        final_ids = (row.id.hex() for row in rows if row.status in ("done", "refused"))
+        return {session_id for session_id in final_ids if not self._results.find_session(session_id)}
 
     def _remove_own_copy(self, session_id: str) -> None:
         """A fetched copy hides the member's own record. It stays until the engine can serve the outcome."""
@@ -175,10 +199,14 @@ class EarlierResultExchange:
         )
 
     async def _fetch_version(
-        self, roster: Roster, neighbors: list[str], own_ids: Collection[str] = ()
+        self,
+        roster: Roster,
+        neighbors: list[str],
+        own_ids: Collection[str] = (),
+        is_for_own_passes: bool = False,
     ) -> list[bool]:
         """Return, for each listed result that was missing, whether it is stored now."""
-        request = ResultListRequest(roster.version)
+        request = ResultListRequest(roster.version, is_for_own_passes)
         replies = await asyncio.gather(*(self._send_request(name, request) for name in neighbors))
         if not any(replies):
             raise UnavailableError(
@@ -205,9 +233,10 @@ class EarlierResultExchange:
             reply = await self._download_outcome(name, session_id)
             with suppress(ProtocolViolationError):
                 verified = await asyncio.to_thread(verify_outcome, roster, reply)
-                if verified.session_id.hex() == session_id and verified.refusal is None:
-                    median_time = sorted(finish_times.values())[len(finish_times) // 2]
-                    self._store_result(roster, session_id, verified.encoded, median_time)
+                median_time = sorted(finish_times.values())[len(finish_times) // 2]
+                if verified.session_id.hex() == session_id and self._store_result(
+                    roster, verified, median_time
+                ):
                     return True
             wasted_seconds[name] += time.monotonic() - started_at_seconds
         return False
@@ -215,15 +244,21 @@ class EarlierResultExchange:
     async def _download_outcome(self, name: str, session_id: str) -> bytes:
         return await download_outcome(partial(self._send_request, name), session_id)
 
-    def _store_result(self, roster: Roster, session_id: str, outcome: bytes, finished_at: float) -> None:
-        organizer, encoded_spec = read_announcement(outcome)
-        spec = decode_encoded_spec(encoded_spec)
+    def _store_result(self, roster: Roster, verified: VerifiedOutcome, finished_at: float) -> bool:
+        """Return False for the refusal of a session that is no later pass."""
+        organizer, encoded_spec = read_announcement(outcome := verified.encoded)
+        try:
+            spec = decode_encoded_spec(encoded_spec)
+        except InvalidInputError:  # It may be the reason for a refusal.
+            return False
+        if verified.refusal is not None and spec.later_pass is None:
+            return False
         info = SessionInfo(
-            id=session_id,
+            id=verified.session_id.hex(),
             topic=spec.topic,
             period=spec.period,
-            status="done",
-            reason=None,
+            status="done" if verified.refusal is None else "refused",
+            reason=verified.refusal,
             phase="finished",
             has_input=False,
             finished_at=finished_at,
@@ -231,6 +266,28 @@ class EarlierResultExchange:
             roster_version=roster.version,
         )
         self._results.add_session(EarlierSession(info, roster.members[organizer].name), encoded_spec, outcome)
+        return True
+
+    def _list_pass_members(self, session_id: str) -> tuple[str, ...]:
+        """Return the members that may answer a later pass, or none for any other session."""
+        with suppress(PeermeanError):
+            if later_pass := self._sessions.get_spec(session_id).later_pass:
+                return later_pass.members
+        return ()
+
+    def _list_results(self, name: str, request: ResultListRequest) -> dict[str, float]:
+        """Return the finish time of each session that `name` has requested."""
+        self.get_roster(request.roster_version)  # An unknown version needs no scan.
+        words = (PASS_TOPIC_MARK,) if request.is_for_own_passes else ()
+
+        def is_listed(row: SessionRow) -> bool:
+            if row.status not in ("done", "refused"):
+                return False
+            members = self._list_pass_members(row.id.hex()) if PASS_TOPIC_MARK in row.topic else ()
+            return name in members if request.is_for_own_passes else row.status == "done" or bool(members)
+
+        rows = self._sessions.find_rows(SessionFilter(words=words, roster_versions=(request.roster_version,)))
+        return {row.id.hex(): row.finished_at for row in filter(is_listed, rows)}
 
     def _was_member(self, name: str, roster: Roster) -> bool:
         """Return whether `roster` or an earlier version has a record of `name`."""
@@ -245,20 +302,22 @@ class EarlierResultExchange:
     ) -> bytes | None:
         roster = self._engines.latest_roster
         is_shared = roster is not None and roster.policy.session_policy.share_earlier_results
+        is_active = roster is not None and roster.find_index(name) is not None
         try:
             if isinstance(request, RosterRequest):
                 roster = self.get_roster(request.version)
                 return encode(roster.document) if is_shared or self._was_member(name, roster) else None
             if isinstance(request, ResultRequest):
-                if not is_shared and self._sessions.get_roster(request.session_id).find_index(name) is None:
+                if not (
+                    is_shared
+                    or self._sessions.get_roster(request.session_id).find_index(name) is not None
+                    or (is_active and name in self._list_pass_members(request.session_id))
+                ):
                     return None
                 return self._sessions.get_outcome(request.session_id)[
                     request.offset : request.offset + RESULT_PART_BYTES
                 ]
-            if not is_shared:
-                return None
-            self.get_roster(request.roster_version)  # An unknown version needs no scan.
-            rows = self._sessions.find_rows(SessionFilter(roster_versions=(request.roster_version,)))
-            return encode({row.id.hex(): row.finished_at for row in rows if row.status == "done"})
+            is_allowed = is_shared or (is_active and request.is_for_own_passes)
+            return encode(self._list_results(name, request)) if is_allowed else None
         except PeermeanError:
             return None

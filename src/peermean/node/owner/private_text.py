@@ -6,6 +6,7 @@ error message of a reader cannot disclose a cost, a lane or a customer.
 """
 
 import re
+from itertools import groupby
 
 _MARKER = "\0"
 _HINT = " (`peermean node status --own-costs` shows the omitted values)"
@@ -31,4 +32,6 @@ def render_message(message: str, shows_own_costs: bool) -> str:
         redacted_text = pattern.sub(lambda match: match[1] or "***", redacted_text)
     if shows_own_costs or redacted_text == private_text:
         return public_text + private_text
-    return public_text + redacted_text + _HINT
+    groups = ((text, len(list(items))) for text, items in groupby(redacted_text.split("; ")))
+    parts = (text if count == 1 else f"{text} ({count} times)" for text, count in groups)
+    return public_text + "; ".join(parts) + _HINT

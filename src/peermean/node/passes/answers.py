@@ -62,7 +62,7 @@ class PassAnswerer:
     async def _find_due_pass(self, session_id: str) -> tuple[Progress, Fleet] | None:
         """A withdrawal from one pass also applies to all later ones."""
         progress = await self._progress.read_progress(session_id)
-        if progress is None or (current := progress.current) is None:
+        if progress is None or progress.is_stopping or (current := progress.current) is None:
             return None
         if (
             current.status != "open"

@@ -43,6 +43,8 @@ class Progress:
     current: SessionInfo | None = None
     stop_reason: str | None = None
     refused_ids: frozenset[str] = frozenset()
+    is_stopping: bool = False
+    """Only a result of `current`, from the answers that it already has, can still prevent a stop."""
 
     @classmethod
     def from_first_pass(cls, spec: SessionSpec, result: SessionResult, roster: Roster) -> Self:
@@ -139,17 +141,16 @@ class ProgressReader:
 
         A cheating organizer can announce several, which reach each node in another order. So only the chain's
         order decides among the finished ones. Two roster versions have no common order, and a result in one
-        overrides the refusals in another.
+        overrides the refusals in another. A stop therefore awaits the attempts that may still override it,
+        but only those that this node knew before it: no node answers one after a stop.
         """
         if len(progress.search.full_members) < progress.search.min_input_count:
             return replace(progress, stop_reason=LIGHT_MEMBERS_REASON)
         spec, expected = progress.next_spec, (organizer, progress.next_digest)
         query = SessionFilter(normalized_name=normalize_session_name(spec.topic, spec.period))
-        session_ids = (row.id.hex() for row in self._sessions.find_rows(query))
+        rows = {row.id.hex(): row for row in self._sessions.find_rows(query)}
         attempts = [
-            self._sessions.get_session(item)
-            for item in session_ids
-            if self._compute_identity(item) == expected
+            self._sessions.get_session(item) for item in rows if self._compute_identity(item) == expected
         ]
         finished = [item for item in attempts if item.is_final]
         if len(finished) > 1:
@@ -160,14 +161,22 @@ class ProgressReader:
         if len(refusals) < len(finished):
             current = finished[len(refusals)]
             refusals = [item for item in refusals if item.roster_version == current.roster_version]
-        elif closed := [item for item in attempts if not item.is_final and item.status != "open"]:
-            current, refusals = closed[0], []  # Its slot may precede those of the refusals.
-        for count, refusal in enumerate(refusals, 1):
-            if refusal.reason == CANCELLATION_REASON or count == MAX_ATTEMPT_COUNT:
-                return replace(
-                    progress, current=None, stop_reason=f"{spec.topic} was refused: {refusal.reason}"
-                )
-        return replace(progress, current=current, stop_reason=None, refused_ids=refused_ids)
+        elif stop := _find_stop(refusals):
+            for item in attempts:
+                own_refusals = [other for other in refusals if other.roster_version == item.roster_version]
+                # The slot of a closed attempt may precede those of the refusals.
+                may_override = item.status != "open" or not _find_stop(own_refusals)
+                is_earlier = rows[item.id].announced_at <= rows[stop.id].finished_at
+                if not item.is_final and may_override and is_earlier:
+                    return replace(progress, current=item, stop_reason=None, is_stopping=True)
+        else:
+            closed = (item for item in attempts if not item.is_final and item.status != "open")
+            current = next(closed, current)
+        if stop := _find_stop(refusals):
+            return replace(progress, current=None, stop_reason=f"{spec.topic} was refused: {stop.reason}")
+        return replace(
+            progress, current=current, stop_reason=None, refused_ids=refused_ids, is_stopping=False
+        )
 
     def _read_chain_position(self, session: SessionInfo) -> tuple[int, int, str]:
         """Return the roster version, the slot and the ID of the finished `session`."""
@@ -181,6 +190,14 @@ class ProgressReader:
     def _read_identity(self, session_id: str) -> tuple[str, bytes]:
         """Return the session's organizer, and the digest of its specification."""
         return self._sessions.get_organizer(session_id), _hash_spec(self._sessions.get_spec(session_id))
+
+
+def _find_stop(refusals: list[SessionInfo]) -> SessionInfo | None:
+    """Return the first of `refusals` that ends the passes."""
+    for count, refusal in enumerate(refusals, 1):
+        if refusal.reason == CANCELLATION_REASON or count == MAX_ATTEMPT_COUNT:
+            return refusal
+    return None
 
 
 def _derive_next_pass(search: PriceSearch) -> tuple[SessionSpec, bytes]:

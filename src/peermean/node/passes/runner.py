@@ -8,19 +8,22 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any
 
 from peermean.api.config import NodeConfig
 from peermean.api.passes import PriceReport
-from peermean.errors import PeermeanError
+from peermean.errors import PeermeanError, UnavailableError
 from peermean.membership.identity import Identity
+from peermean.node.owner.earlier_results import EarlierResultExchange
 from peermean.node.owner.sessions import SessionService
 from peermean.node.owner.turnout import TurnoutPoll
 from peermean.node.passes.answers import PassAnswerer
 from peermean.node.passes.progress import Progress, ProgressReader
 from peermean.node.runtime.engines import EngineGroup
 from peermean.node.runtime.guarded_tasks import run_guarded
+from peermean.protocol.chain.refusals import compute_min_input_count
 from peermean.storage.store import Store
 
 POLL_SECONDS = 0.5
@@ -29,6 +32,7 @@ MAX_WAIT_FACTOR = 10
 STALL_SLACK_SECONDS = 30.0
 """A session is `stalled` once the organizer's next step has taken this much longer than the longest pass."""
 _KEY_PREFIX = "node/profit-sessions/"
+_MAX_RECENT_COUNT = 64
 
 logger = logging.getLogger(__name__)
 
@@ -43,6 +47,7 @@ class PassRunner:
         engines: EngineGroup,
         sessions: SessionService,
         turnout: TurnoutPoll,
+        earlier_results: EarlierResultExchange,
         store: Store,
     ) -> None:
         self.errors: dict[str, str] = {}
@@ -52,7 +57,10 @@ class PassRunner:
         self._engines = engines
         self._sessions = sessions
         self._turnout = turnout
+        self._earlier_results = earlier_results
         self._store = store
+        self._recent_ids: deque[str] = deque(maxlen=_MAX_RECENT_COUNT)
+        """The first sessions of which this process has seen an open pass, and not yet the end."""
         self._changed_ids: set[str] = set()
         self._change_event = asyncio.Event()
         self._open_passes: dict[str, tuple[str, float]] = {}
@@ -62,10 +70,31 @@ class PassRunner:
         engines.status_listeners.append(self._handle_status_change)
 
     async def read_report(self, session_id: str) -> PriceReport:
+        progress = await self._progress.read_progress(session_id)
+        if progress and not progress.is_final and progress.current is None:
+            with contextlib.suppress(UnavailableError):
+                last_roster = self._sessions.get_roster(progress.passes[-1].session)
+                await self._earlier_results.fetch_missed_passes(last_roster.version)
         report = await self._progress.read_report(session_id, self._describe_stall)
         if not report.is_final:
             self._handle_status_change(report.id)
         return report
+
+    async def list_awaiting_sessions(self) -> list[str]:
+        """Return the first sessions whose remaining passes this node must announce or answer."""
+        session_ids = self._list_own_sessions()
+        for first_id in [item for item in self._recent_ids if item not in session_ids]:
+            with contextlib.suppress(PeermeanError):
+                report = await self._progress.read_report(first_id, self._describe_stall)
+                session = self._sessions.get_session(first_id)
+                if report.is_final and first_id in self._recent_ids:
+                    self._recent_ids.remove(first_id)
+                elif report.status in ("open", "running") and report.pass_count > 1 and session.has_input:
+                    session_ids.append(first_id)
+        return session_ids
+
+    def _list_own_sessions(self) -> list[str]:
+        return [key.removeprefix(_KEY_PREFIX) for key in self._store.list_keys(_KEY_PREFIX)]
 
     async def run(self) -> None:
         """Start the due actions until cancelled. Without a profit session, it waits for a status change."""
@@ -127,14 +156,14 @@ class PassRunner:
             return
         spec = self._sessions.get_spec(session_id)
         first_id = spec.later_pass.first_session if spec.later_pass else session_id
+        if not (spec.later_pass or spec.needs_fleet):
+            return
+        if first_id not in self._recent_ids:
+            self._recent_ids.append(first_id)
         if spec.later_pass and session.status == "open":
             self._open_passes.setdefault(session_id, (first_id, time.monotonic()))
         # The key precedes the first result, because a start inspects only unfinished sessions.
-        if (
-            is_own
-            and (spec.later_pass or spec.needs_fleet)
-            and self._store.read(_KEY_PREFIX + first_id) is None
-        ):
+        if is_own and self._store.read(_KEY_PREFIX + first_id) is None:
             self._store.write(_KEY_PREFIX + first_id, b"1")
 
     def _start_actions(self) -> bool:
@@ -142,7 +171,7 @@ class PassRunner:
         actions: dict[str, tuple[Callable[[str], Coroutine[Any, Any, None]], str]] = {}
         for first_id, _ in self._open_passes.values():
             actions[f"answer to a pass of session {first_id}"] = self.answerer.answer_due_pass, first_id
-        for first_id in (key.removeprefix(_KEY_PREFIX) for key in self._store.list_keys(_KEY_PREFIX)):
+        for first_id in self._list_own_sessions():
             actions[f"next pass of session {first_id}"] = self._advance_session, first_id
         self.errors = {name: error for name, error in self.errors.items() if name in actions}
         self._tasks = {name: task for name, task in self._tasks.items() if not task.done()}
@@ -176,6 +205,7 @@ class PassRunner:
             search, start_seconds = progress.search, self._open_passes[pass_id][1]
             turnout = await self._turnout.estimate_turnout(pass_id)
             wait_factor = (time.monotonic() - start_seconds) / search.objective.pass_seconds
-            required_count = len(search.full_members) if wait_factor < 1 else search.min_input_count
+            min_count = compute_min_input_count(self._sessions.get_roster(pass_id), progress.next_spec)
+            required_count = len(search.full_members) if wait_factor < 1 else min_count
             if turnout.submitted_count >= required_count or wait_factor >= MAX_WAIT_FACTOR:
                 await self._sessions.close_session(pass_id)

@@ -38,7 +38,10 @@ class RosterRequest(_Message, tag=1, frozen=True):
 
 
 class ResultListRequest(_Message, tag=2, frozen=True):
+    """With `is_for_own_passes`, the reply lists only the later passes that name the requesting member."""
+
     roster_version: int
+    is_for_own_passes: bool = False
 
 
 class ResultRequest(_Message, tag=3, frozen=True):

@@ -24,13 +24,16 @@ def describe_cancellation(cancellation: Close) -> str:
 
 
 def compute_min_input_count(roster: Roster, spec: SessionSpec) -> int:
-    """A protected session needs more, because the counts of an early close reveal its members' lanes."""
+    """A protected session needs more, because the counts of an early close reveal its members' lanes.
+
+    Each input to a later pass counts on all lanes, so one below `contributor_threshold` would open none.
+    """
     history_count = roster.policy.session_policy.min_history_share * roster.member_count
     is_protected = spec.mode == "protected"
     return max(
         roster.policy.minimum_inputs,
         math.ceil(MIN_HISTORY_INPUT_RATIO * history_count * is_protected),
-        spec.later_pass.min_input_count if spec.later_pass else 0,
+        max(spec.later_pass.min_input_count, roster.policy.contributor_threshold) if spec.later_pass else 0,
     )
 
 

@@ -39,6 +39,7 @@ _MAX_RATIO = 1.6
 """No iterate leaves this factor around the first."""
 _STEP_SIZE, _STEP_DECAY = 0.8, 0.5
 """A lane's step shrinks with each reversal of its direction (Kesten's rule), which damps stiff costs."""
+PASS_TOPIC_MARK = "(pass"
 _MAX_TOPIC_LENGTH = 190
 _GRACE_SECONDS = 2.0
 
@@ -106,7 +107,7 @@ class PriceSearch:
         """Return the only specification of the next pass that a node answers."""
         number, min_input_count = len(self.iterates) + 1, self.min_input_count
         return SessionSpec(
-            f"{self.spec.topic[:_MAX_TOPIC_LENGTH]} (pass {number})",
+            f"{self.spec.topic[:_MAX_TOPIC_LENGTH]} {PASS_TOPIC_MARK} {number})",
             self.spec.period,
             tuple(LaneSpec(name, -CAP_LEVEL, CAP_LEVEL) for name in self.spec.lane_names),
             decimals=0,

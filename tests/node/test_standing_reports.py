@@ -15,7 +15,7 @@ from tests.open_bugs.clusters import (
     submit_costs,
     update_config,
 )
-from tests.open_bugs.support import expect_failure, require_condition
+from tests.open_bugs.support import require_condition
 
 REJECTED, UNREAD, MISSING, LIMITED = 5, 6, 7, 8
 LANE_NAMES = [f"A-{index}" for index in range(20)]
@@ -49,7 +49,6 @@ def get_node_status(cluster, index):
     return run_command("node", "status", "--config", cluster.nodes[index].config_file)
 
 
-@expect_failure("the input without lanes is counted, and only an excluded member gets `not_counted`")
 def test_alert_about_a_rejected_file_outlasts_the_result(members):
     _, clients = members
     session_id, member = announce_session(clients, "rejected"), clients[REJECTED]
@@ -57,10 +56,9 @@ def test_alert_about_a_rejected_file_outlasts_the_result(members):
     wait_until(lambda: member.get_session(session_id).input_state == "committed")
     wait_until(lambda: any(alert.kind == "submission_failed" for alert in member.list_alerts()))
     finish_session(clients, session_id)
-    assert any(alert.session == session_id for alert in member.list_alerts())
+    assert [alert.kind for alert in member.list_alerts() if alert.session == session_id] == ["not_counted"]
 
 
-@expect_failure("the list of pending inputs omits a standing file that has not been read")
 def test_member_is_not_told_to_switch_off_before_its_standing_submission(members):
     cluster, clients = members
     with open(cluster.directory / "unread.csv", "wb") as file:  # The node waits for the file's writer.
@@ -69,9 +67,14 @@ def test_member_is_not_told_to_switch_off_before_its_standing_submission(members
         output = get_node_status(cluster, UNREAD)
         require_condition(not clients[UNREAD].get_session(session_id).has_input, "the file was submitted")
     assert "safe to switch" not in output
+    member = clients[UNREAD]
+    wait_until(lambda: not member.get_node().pending_inputs)
+    assert member.get_session(session_id).input_state == "committed"
+    (cluster.directory / "unread.csv").write_bytes(create_file(1900))
+    wait_until(lambda: not member.get_node().pending_inputs)
+    assert member.get_input(session_id)[0].cost == 1900
 
 
-@expect_failure("every error of an automatic action is logged as a failure")
 def test_waiting_for_the_file_of_a_period_is_not_logged_as_a_failure(members):
     cluster, clients = members
     session_id = announce_session(clients, "missing")
@@ -79,11 +82,10 @@ def test_waiting_for_the_file_of_a_period_is_not_logged_as_a_failure(members):
     assert not [event for event in read_log_events(cluster.nodes[MISSING]) if "action failed" in event]
 
 
-@expect_failure("the warning lists ten limited values, although it hides all their fields")
 def test_warning_about_limited_values_does_not_repeat_one_redacted_text(members):
     cluster, clients = members
     lanes = [{"lane": name, "min": 400, "max": 6000} for name in LANE_NAMES]
     session_id = announce_session(clients, "limited", lanes=lanes)
     wait_until(lambda: clients[LIMITED].get_session(session_id).input_state == "committed")
     wait_until(lambda: session_id in " ".join(clients[LIMITED].get_node().warnings))
-    assert get_node_status(cluster, LIMITED).count("*** counts as ***") <= 1
+    assert get_node_status(cluster, LIMITED).count("*** counts as ***") == 1
