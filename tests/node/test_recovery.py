@@ -11,6 +11,7 @@ import pytest
 from peermean.errors import UnavailableError
 from peermean.storage.database import DATABASE_FILE_NAME
 from peermean.storage.store import CHECKPOINT_DELAY_SECONDS
+from peermean.storage.store_format import HEADER_EXTENT
 from peermean.testing.freight import generate_market
 from tests.node.support import (
     TIMEOUT_SECONDS,
@@ -75,6 +76,19 @@ def test_lost_and_corrupt_stores_are_rebuilt_from_peers(cluster, clients):
     assert Path(corrupt.state_directory, "corrupt", DATABASE_FILE_NAME).exists()
     assert "damaged beyond repair" in clients[4].get_node().warnings[0]
     assert len(finish_session(clients, *open_session(clients, seed=3)).counted) == len(clients)
+
+
+def test_node_that_has_lost_both_headers_keeps_its_submission(cluster, clients):
+    session_id, market = open_session(clients, seed=12)
+    node, expected = cluster.nodes[6], clients[6].get_input(session_id)
+    stop_node(node, signal.SIGKILL)
+    with Path(node.state_directory, DATABASE_FILE_NAME).open("r+b") as file:
+        file.write(bytes(HEADER_EXTENT.size))
+    assert cluster.start() == [node.name]
+    assert "store is damaged; continuing from its last readable state" in read_log_events(node)
+    wait_until(lambda: clients[6].get_session(session_id).input_state == "committed")
+    assert clients[6].get_input(session_id) == expected
+    assert len(finish_session(clients, session_id, market).counted) == len(clients)
 
 
 def test_damaged_records_are_repaired_fetched_or_reported(cluster, clients):

@@ -15,7 +15,7 @@ import itertools
 import logging
 import os
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -417,12 +417,14 @@ def lock_directory(directory: Path, resources: ExitStack) -> None:
         raise ConflictError(f"another process is using state directory {directory}") from None
 
 
-def quarantine_database(directory: Path) -> Path:
+def quarantine_database(
+    directory: Path, names: Sequence[str] = (DATABASE_FILE_NAME, *ARCHIVE_FILE_NAMES)
+) -> Path:
     """Move a corrupt database into a subdirectory, and return that. Names that are taken get a number."""
     destination = directory / QUARANTINE_DIRECTORY_NAME
     with translate_os_errors():
         destination.mkdir(mode=0o700, parents=True, exist_ok=True)
-        for name in (DATABASE_FILE_NAME, *ARCHIVE_FILE_NAMES):
+        for name in names:
             if (directory / name).exists():
                 paths = (
                     destination / (f"{name}.{number}" if number else name) for number in itertools.count()

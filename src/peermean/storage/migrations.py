@@ -1,6 +1,7 @@
 """Opens a store of any released format version, or a restored backup."""
 
 import io
+import logging
 import os
 import shutil
 import tarfile
@@ -19,11 +20,13 @@ from peermean.storage.database import (
     translate_os_errors,
 )
 from peermean.storage.restore_marks import is_version1_backup, is_version2_backup, mark_as_backup
+from peermean.storage.salvage import truncate_damaged_log
 from peermean.storage.store_format import (
     ARCHIVE_FILE_NAMES,
     COPY_COUNT,
     GENERATION_KEY,
     LOST_VALUE,
+    CorruptionError,
     Header,
     StorageError,
     ValueLocation,
@@ -39,12 +42,31 @@ _TAR_MAGIC = b"ustar"
 _TAR_MAGIC_OFFSETS = (257, 2 * tarfile.BLOCKSIZE + 257)
 """In the first member's extended and main header. A store has zeros there."""
 
+logger = logging.getLogger(__name__)
+
 
 def open_database(directory: Path, lost_keys: Sequence[str] = ()) -> Database:
     """Open the database in `directory`, and mark `lost_keys` as lost.
 
-    A backup, a file of format version 1 and a mostly unused file are first replaced, atomically.
+    A backup, a file of format version 1, a mostly unused file and one with a damaged log are first replaced.
     """
+    try:
+        database = _open_current_format(directory)
+    except CorruptionError:
+        if not _replace_with_salvaged_copy(directory):
+            raise
+        database = Database(directory)
+    if lost_keys := sorted(set(lost_keys).difference(database.list_keys())):
+        with ExitStack() as resources:
+            resources.callback(database.close)
+            database.stage_transaction(dict.fromkeys(lost_keys, LOST_VALUE))
+            database.commit()
+            resources.pop_all()
+        database.lost_keys += lost_keys
+    return database
+
+
+def _open_current_format(directory: Path) -> Database:
     path, needs_mark = directory / DATABASE_FILE_NAME, False
     with translate_os_errors(), ExitStack() as resources:
         if path.exists():
@@ -68,15 +90,31 @@ def open_database(directory: Path, lost_keys: Sequence[str] = ()) -> Database:
             quarantine_database(directory)  # A new store would overwrite this archive.
     if needs_mark:
         mark_as_backup(directory)
-    database = Database(directory)
-    if lost_keys := sorted(set(lost_keys).difference(database.list_keys())):
-        with ExitStack() as resources:
-            resources.callback(database.close)
-            database.stage_transaction(dict.fromkeys(lost_keys, LOST_VALUE))
-            database.commit()
-            resources.pop_all()
-        database.lost_keys += lost_keys
-    return database
+    return Database(directory)
+
+
+def _replace_with_salvaged_copy(directory: Path) -> bool:
+    """Return whether the log has a readable state. The archive stays, and may be later, as in a backup."""
+    path = directory / DATABASE_FILE_NAME
+    with translate_os_errors(), ExitStack() as resources:
+        lock_directory(directory, resources)
+        if _is_backup(resources.enter_context(path.open("rb")).fileno()):
+            return False
+        work_directory = _create_work_directory(directory)
+        resources.callback(shutil.rmtree, work_directory, ignore_errors=True)
+        copy_path = work_directory / DATABASE_FILE_NAME
+        try:
+            shutil.copy(path, copy_path)
+        except OSError:  # A bad sector or a full disk must not prevent every start.
+            return False
+        if not truncate_damaged_log(copy_path):
+            return False
+        mark_as_backup(work_directory)
+        quarantine_database(directory, [DATABASE_FILE_NAME])
+        copy_path.replace(path)
+        sync_directory(directory)
+    logger.error("store is damaged; continuing from its last readable state")
+    return True
 
 
 def _is_backup(descriptor: int) -> bool:

@@ -17,7 +17,7 @@ Version 4 keeps release 0.4.0 from reading the records of its successors. Versio
 import os
 import struct
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple, TypeAlias
 
 import msgspec
@@ -277,7 +277,7 @@ def read_log(descriptor: int, header: Header) -> Log:
     copies = [result for result in results if isinstance(result, bytes)]
     transactions: list[Changes] = []
     content = bytearray()
-    while record := _find_record(copies, len(content), header.marker):
+    while record := find_record(copies, len(content), header.marker):
         transactions.append(_changes_decoder.decode(record[_RECORD_PREFIX.size :]))
         content += record
     end, durable_size = len(content), header.durable_log_size
@@ -299,7 +299,7 @@ def read_log(descriptor: int, header: Header) -> Log:
     )
 
 
-def _find_record(copies: list[bytes], offset: int, marker: bytes) -> bytes | None:
+def find_record(copies: Iterable[bytes], offset: int, marker: bytes) -> bytes | None:
     """Return the record at `offset`, with its prefix, from the first of `copies` in which it is valid."""
     for copy in copies:
         if (payload := _decode_record(copy, offset, marker)) is not None:

@@ -14,7 +14,7 @@ def list_store_warnings(directory: Path, database: Database, store: Store) -> li
     quarantine_directory = directory / QUARANTINE_DIRECTORY_NAME
     if quarantine_directory.exists():
         warnings.append(
-            "the store was damaged beyond repair and has been rebuilt from peers without its submissions: "
+            "the store was damaged beyond repair and has been rebuilt from peers, and may lack submissions: "
             f"check the disk and the input of each open session, and delete {quarantine_directory}"
         )
     if database.repair_count:
