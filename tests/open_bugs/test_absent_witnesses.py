@@ -5,19 +5,14 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from peermean.errors import ConflictError
-from peermean.protocol.entry import frames
 from peermean.protocol.lineage.summaries import SUMMARY_PREFIX
-from peermean.protocol.register.writer import InputState
 from peermean.testing.checked_network import CheckedNetwork
-from peermean.testing.entry_network import EntryNetwork
 from peermean.testing.scenario import FreightSession
 from tests.faults.test_stale_inputs import change_input
-from tests.open_bugs.support import create_simulation, parametrize_trigger, require_condition, wait_for_status
+from tests.open_bugs.support import create_simulation, parametrize_trigger, wait_for_status
 from tests.protocol.amendments.support import NEW_POLICY, Network
 from tests.protocol.amendments.test_counted_members import submit_again
 from tests.protocol.engine.support import MEMBER, MEMBER_COUNT, MEMBERS, OTHERS
-from tests.protocol.entry.support import OWNER, alter_type, open_ready_session
-from tests.protocol.entry.test_register_read import list_heaviest_holders, observe_states, restart_on_disk
 from tests.upgrade.support import create_stored_session
 from tests.upgrade.test_interrupted_sessions import store_released_close
 
@@ -60,20 +55,6 @@ def test_session_that_an_upgrade_interrupted_ends_although_a_member_never_return
         if member not in absent_members:
             session.simulation.restart(member)
     assert wait_for_status(session, timeout_seconds=600).is_final
-
-
-@parametrize_trigger("is_absent", False, True, "only absent holders have the entry, which may still count")
-def test_empty_disk_does_not_report_an_unacknowledged_entry_as_none(is_absent):
-    network = EntryNetwork(20)
-    session_id, holders = open_ready_session(network), list_heaviest_holders(network)[:2]
-    alter_type(network, OWNER, frames.Register, lambda peer, frame: frame if peer in holders else None)
-    network.submit_input(OWNER, session_id)
-    network.simulation.run_for(1)
-    require_condition(network.find_committed_version(OWNER, session_id) is None, "the entry is committed")
-    for holder in holders if is_absent else ():
-        network.simulation.pause(holder)
-    restart_on_disk(network, {})
-    assert observe_states(network, session_id)[-1] is not InputState.NONE
 
 
 @parametrize_trigger("is_summary_lost", False, True, "no member has a record of the earlier chain's results")

@@ -65,6 +65,37 @@ def test_read_completes_a_lost_entry_that_lacked_its_write_quorum(network):
     assert network.find_committed_version(OWNER, session_id).number == 1
 
 
+@pytest.mark.parametrize("is_absent", [False, True])
+def test_empty_disk_does_not_report_an_unacknowledged_entry_as_none(network, is_absent):
+    session_id, holders = open_ready_session(network), list_heaviest_holders(network)[:2]
+    alter_type(network, OWNER, frames.Register, lambda peer, frame: frame if peer in holders else None)
+    network.submit_input(OWNER, session_id)
+    network.simulation.run_for(1)
+    assert network.find_committed_version(OWNER, session_id) is None
+    for holder in holders if is_absent else ():
+        network.simulation.pause(holder)
+    restart_on_disk(network, {})
+    assert InputState.NONE not in observe_states(network, session_id)
+    network.check_committed(network.withdraw_input(OWNER, session_id))
+    assert observe_states(network, session_id, 0.1) == [InputState.NONE]
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+def test_read_ignores_a_promise_that_its_member_has_not_signed(network, is_forged):
+    session_id, other_member = open_ready_session(network), list_heaviest_holders(network)[1]
+    sent = record_type(network, other_member, frames.Register)
+    network.check_committed(network.submit_input(other_member, session_id))
+    signed = sent[0][1].entry.signed
+    promises = (replace(signed, member=OWNER) if is_forged else signed,)
+    altered = [
+        alter_type(network, holder, frames.RegisterAnswer, lambda _, frame: replace(frame, promises=promises))
+        for holder in list_heaviest_holders(network)[:2]
+    ]
+    restart_on_disk(network, {})
+    assert observe_states(network, session_id)[-1] is InputState.NONE
+    assert all(altered)
+
+
 def test_read_waits_for_a_quorum_and_rejects_a_forged_entry(network):
     session_id = open_ready_session(network)
     sent = record_type(network, OWNER, frames.Register)

@@ -129,6 +129,8 @@ class RegisterAnswer(BaseFrame, tag=151, frozen=True):
     session_ids: tuple[bytes, ...]
     """Those for which the sender has all its records."""
     entries: tuple[Entry, ...]
+    promises: tuple[SignedVersion, ...] = ()
+    """The promised versions above the registered ones. Other holders may have their entries."""
 
 
 class RowQuery(BaseFrame, tag=140, frozen=True):

@@ -3,6 +3,9 @@
 The answers of a read quorum meet every write quorum in an honest holder, so their highest entry is at least
 the latest committed one. If that entry is not from this disk, it is registered again, unchanged. A write
 quorum then shows that it holds. Nothing is stored: each process reads again.
+
+An unacknowledged entry may be only at holders that have not answered. A read quorum has promised it, so a
+higher promise of another disk keeps the input pending until a request replaces it.
 """
 
 from dataclasses import dataclass, field
@@ -15,7 +18,14 @@ from peermean.protocol.entry.frames import MAX_IDS_PER_FRAME, Register, Register
 from peermean.protocol.entry.store import apply_writes
 from peermean.protocol.register.attempts import Attempt, WriteResult
 from peermean.protocol.register.replies import Reply
-from peermean.protocol.register.versions import NO_VERSION, Entry, Version, verify_entry
+from peermean.protocol.register.versions import (
+    NO_VERSION,
+    Entry,
+    SignedVersion,
+    Version,
+    verify_entry,
+    verify_signed_version,
+)
 from peermean.protocol.register.writer import InputState, Writer
 
 
@@ -25,6 +35,8 @@ class _Read:
     is_complete: bool = False
     write_back: Attempt | None = None
     """Of the highest entry that a holder has, if that is higher than this disk's."""
+    promised: Version = NO_VERSION
+    """The highest promise that a holder has, if this disk has not chosen it."""
 
     @property
     def version(self) -> Version:
@@ -65,7 +77,7 @@ class RegisterReader:
 
     def get_input_state(self, session_id: bytes) -> InputState:
         record, read = self._writer.get_input(session_id), self._reads.get(session_id)
-        if read is not None and not read.is_complete:
+        if read is not None and (not read.is_complete or read.promised > max(read.version, record.certified)):
             return InputState.PENDING
         if not record.is_superseded:
             return record.state
@@ -81,7 +93,7 @@ class RegisterReader:
 
     def handle_answer(self, holder: int, answer: RegisterAnswer) -> None:
         self._shard.check_holder(holder)
-        if max(len(answer.session_ids), len(answer.entries)) > MAX_IDS_PER_FRAME:
+        if max(len(answer.session_ids), len(answer.entries), len(answer.promises)) > MAX_IDS_PER_FRAME:
             raise ProtocolViolationError(f"an answer has more than {MAX_IDS_PER_FRAME} sessions or entries")
         if answer.nonce != self._nonce:
             return
@@ -89,6 +101,8 @@ class RegisterReader:
         reads = {key: read for key, read in reads.items() if not read.is_complete}
         for entry in answer.entries:
             self._add_entry(entry, reads)
+        for signed in answer.promises:
+            self._add_promise(signed, reads)
         for read in reads.values():
             read.answered_holders.add(holder)
             if self._shard.count_share_indexes(read.answered_holders) >= self._shard.read_quorum:
@@ -120,6 +134,16 @@ class RegisterReader:
         for session_id in session_ids:
             reads[session_id].write_back = Attempt.from_entry(self._shard, entry, {session_id})
             apply_writes(self._services.host, self._writer.record_shown(session_id, version).writes)
+
+    def _add_promise(self, signed: SignedVersion, reads: dict[bytes, _Read]) -> None:
+        version = signed.version
+        for session_id in reads.keys() & signed.session_ids:
+            read = reads[session_id]
+            if version > read.promised and version.position > self._writer.get_input(session_id).chosen:
+                verify_signed_version(self._shard, signed)
+                if signed.member != self._writer.member:
+                    raise ProtocolViolationError(f"an answer has a promise to member {signed.member}")
+                read.promised = version
 
     def _schedule_requests(self) -> None:
         if not self._is_scheduled:

@@ -145,8 +145,9 @@ class Registers:
         }
         later_versions = {version for key, version in versions.items() if version > query.known_versions[key]}
         entries = tuple(filter(None, map(holder.find_entry, sorted(later_versions))))
+        promises = tuple(filter(None, (holder.find_open_promise(key, member) for key in versions)))
         if versions:
-            self._services.send_frame(member, RegisterAnswer(query.nonce, tuple(versions), entries))
+            self._services.send_frame(member, RegisterAnswer(query.nonce, tuple(versions), entries, promises))
 
     def handle_row_query(self, member: int, query: RowQuery) -> None:
         """A signed row is a promise like an acknowledgement, so it also needs the disk and the witnesses."""

@@ -209,6 +209,12 @@ class Holder:
             return None
         return registers.get_registered(member)
 
+    def find_open_promise(self, session_id: bytes, member: int) -> SignedVersion | None:
+        """Return the promised version if it is above the registered one."""
+        registers = self.get_registers(session_id)
+        version = registers.get_promised(member)
+        return self._read_record(version).signed if version > registers.get_registered(member) else None
+
     def sign_row(self, session_id: bytes, member: int) -> SignedRow | None:
         """Sign the result of `find_registered`, for the proof of a floor."""
         if (version := self.find_registered(session_id, member)) is None:
