@@ -35,3 +35,7 @@ class UnavailableError(PeermeanError):
 
 class CertificateMismatchError(UnavailableError):
     """The node's API presents another certificate than the one that the client trusts."""
+
+
+class OverloadError(UnavailableError):
+    """The members cannot take another session yet."""

@@ -1,6 +1,7 @@
 """The owner's operations on sessions: an organizer's, besides those of `inputs` and `session_queries`."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from datetime import UTC, datetime
@@ -8,6 +9,7 @@ from datetime import UTC, datetime
 from peermean.errors import (
     ForbiddenError,
     InvalidInputError,
+    OverloadError,
     UnavailableError,
 )
 from peermean.node.owner.inputs import (
@@ -18,12 +20,16 @@ from peermean.node.owner.inputs import (
 )
 from peermean.node.runtime.engines import EngineGroup, RosterEngine
 from peermean.node.workers.solver_worker import SolverWorker
+from peermean.protocol.chain.announcement_throttle import HISTORY_SECONDS
 from peermean.protocol.sessions.replication import REPLICA_COUNT
 from peermean.statistics.spec import SessionSpec
 from peermean.storage.store import Store
 
 NEW_CHAIN_TIMEOUT_SECONDS = 10
 """An announcement waits this long for the chain that an amendment has started."""
+OVERLOAD_TIMEOUT_SECONDS = 2 * HISTORY_SECONDS
+"""It waits this long for the throttle, but for at most half of its time until `closes_at`."""
+OVERLOAD_POLL_SECONDS = 0.2
 
 
 class SessionService(InputService):
@@ -59,18 +65,27 @@ class SessionService(InputService):
         deadline = time.monotonic() + PERIOD_CHECK_TIMEOUT_SECONDS
         while not owner.check_own_period(spec) and time.monotonic() < deadline:
             await asyncio.sleep(PERIOD_POLL_SECONDS)
-        self._engines.lineage.request_renewal()
-        while self._engines.holds_announcements:
-            await asyncio.sleep(PERIOD_POLL_SECONDS)
-            self._engines.lineage.request_renewal()  # A recovery may have ended with a gap.
-        self._check_storage()
-        if self._engines.current is not version:
-            return await self.announce_session(spec, check_current)
-        self._check_close_time(spec, version)
-        check_current()
         future: asyncio.Future[str] = asyncio.Future()
-        self._engines.scheduler.wake()
-        owner.announce_checked_session(encoded_spec, spec, future.set_result)
+        open_seconds = math.inf if spec.closes_at is None else spec.closes_at - time.time()
+        deadline = time.monotonic() + min(OVERLOAD_TIMEOUT_SECONDS, open_seconds / 2)
+        while True:
+            self._engines.lineage.request_renewal()
+            while self._engines.holds_announcements:
+                await asyncio.sleep(PERIOD_POLL_SECONDS)
+                self._engines.lineage.request_renewal()  # A recovery may have ended with a gap.
+            self._check_storage()
+            if self._engines.current is not version:
+                return await self.announce_session(spec, check_current)
+            self._check_close_time(spec, version)
+            check_current()
+            self._engines.scheduler.wake()
+            try:
+                owner.announce_checked_session(encoded_spec, spec, future.set_result)
+                break
+            except OverloadError:
+                if time.monotonic() >= deadline:
+                    raise
+            await asyncio.sleep(OVERLOAD_POLL_SECONDS)
         session_id = await self._wait_for_acknowledgement(future)
         await self._wait_until_replicated(session_id, "announcement")
         return session_id

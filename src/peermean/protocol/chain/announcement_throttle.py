@@ -10,7 +10,7 @@ Another organizer can cause an overload on purpose. So one announcement per `HIS
 import math
 from collections import deque
 
-from peermean.errors import UnavailableError
+from peermean.errors import OverloadError
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
 
 HISTORY_SECONDS = 1.5 * INPUT_CALL_SECONDS
@@ -25,7 +25,7 @@ class AnnouncementThrottle:
         """Those within `HISTORY_SECONDS`."""
 
     def admit_announcement(self, now_seconds: float, is_overloaded: bool) -> None:
-        """Count an announcement at the monotonic time `now_seconds`, or raise UnavailableError."""
+        """Count an announcement at the monotonic time `now_seconds`, or raise OverloadError."""
         times = self._accepted_times
         while times and times[0] < now_seconds - HISTORY_SECONDS:
             times.popleft()
@@ -34,7 +34,7 @@ class AnnouncementThrottle:
         is_throttled = now_seconds < self._refused_at_seconds + HISTORY_SECONDS
         if times and (is_overloaded or (is_throttled and is_early)):
             self._refused_at_seconds = now_seconds
-            raise UnavailableError(
+            raise OverloadError(
                 "the members are overloaded with earlier sessions, so this one was not announced; retry"
             )
         times.append(now_seconds)

@@ -104,7 +104,7 @@ class EntryComponent(Component):
             frames.PrepareWithdrawal: wrap(
                 self.registers.handle_prepare_withdrawal, attrgetter("signed.version.digest")
             ),
-            frames.Register: wrap(self.registers.handle_register, attrgetter("entry.signed.version.digest")),
+            frames.Register: wrap(self._handle_register, attrgetter("entry.signed.version.digest")),
             frames.RegisterReply: self.submitter.handle_reply,
             frames.RegisterQuery: wrap(self.registers.handle_query, attrgetter("nonce")),
             frames.RegisterAnswer: self.reader.handle_answer,
@@ -232,6 +232,13 @@ class EntryComponent(Component):
     def _record_share(self, sharing_id: SharingId, session_ids: Sequence[bytes]) -> None:
         if sharing_id.role in (Role.INPUT, Role.MASK):
             self.submitter.load.record_share(session_ids)
+        if sharing_id.role is Role.INPUT:
+            self.submitter.load.record_input_share(sharing_id.version_digest)
+
+    def _handle_register(self, peer: int, frame: frames.Register) -> None:
+        self.registers.handle_register(peer, frame)
+        if peer != self.services.own_index:
+            self.submitter.load.record_peer_registration(frame.entry.signed.version.digest)
 
     def _handle_key_offer(self, peer: int, offer: frames.KeyOffer) -> None:
         self.channel.handle_key_offer(peer, offer)

@@ -9,11 +9,13 @@ as soon as they can use all processor time, and every close waits in the same qu
 | A closed session waits for its entries                       | `INPUT_CALL_SECONDS` after the close     |
 | An organizer's node refuses announcements                    | Its own calls fit `MAX_DRAIN_SECONDS`    |
 
-Members report nothing, and each one's own entries are its sample of the load. All times are monotonic,
-because this member's stalls show the load too.
+Members report nothing. Each one's sample of the load is its own entries, and those whose shares it holds.
+All times are monotonic, because this member's stalls show the load too.
 """
 
 import math
+import statistics
+from collections import deque
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
@@ -34,6 +36,10 @@ MIN_OVERLOAD_CALL_COUNT = 7
 ENTRY_ROUND_TRIPS = 5
 """The 7 hops to a certificate, and the wait for late receipts."""
 LATE_ENTRY_FACTOR = 1.5
+PEER_SAMPLE_COUNT = 5
+MIN_PEER_SHARE = 0.125
+"""Of this member's queueing time. If the others' entries take less, the cause is local."""
+MAX_TIMED_SHARE_COUNT = 1024
 _GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
 
@@ -58,6 +64,10 @@ class EntryLoad:
         """Whether the entry before that one was recent, and had waited in queues."""
         self._has_overlap = self._had_overlap = False
         """Whether a session was admitted while a call was live: since that entry, and before its end."""
+        self._share_times: dict[bytes, float] = {}
+        """By version digest, oldest first, until its registration."""
+        self._peer_durations: deque[float] = deque([0.0], PEER_SAMPLE_COUNT)
+        """From the share to the registration of other members' latest entries."""
 
     @property
     def queue_seconds(self) -> float:
@@ -70,13 +80,15 @@ class EntryLoad:
 
     @property
     def is_pausing(self) -> bool:
-        """Whether the latest two entries were slow, and further requests are likely.
+        """Whether the latest two entries were slow, as were the others', and further requests are likely.
 
-        One slow entry may show only a pause of this member, for which no holder would delay a close.
+        If only this member is slow, no holder would delay a close for it.
         An organizer that awaits the acknowledgements before its next session gives nothing to wait for.
         """
         is_series = self._was_slow and (self._has_overlap or self._had_overlap)
         if not is_series or self._admitted_at_seconds <= self._started_at_seconds:
+            return False
+        if statistics.median_high(self._peer_durations) < MIN_PEER_SHARE * self.queue_seconds:
             return False
         pause_seconds = min(PAUSE_FACTOR * self.queue_seconds, MAX_PACING_SECONDS)
         return self._get_seconds() < self._ended_at_seconds + pause_seconds
@@ -106,6 +118,15 @@ class EntryLoad:
         now_seconds = self._get_seconds()
         for times in filter(None, map(self._sessions.get, session_ids)):
             times.shared_at_seconds = now_seconds
+
+    def record_input_share(self, version_digest: bytes) -> None:
+        self._share_times.setdefault(version_digest, self._get_seconds())
+        if len(self._share_times) > MAX_TIMED_SHARE_COUNT:
+            del self._share_times[next(iter(self._share_times))]
+
+    def record_peer_registration(self, version_digest: bytes) -> None:
+        if (shared_at_seconds := self._share_times.pop(version_digest, None)) is not None:
+            self._peer_durations.append(self._get_seconds() - shared_at_seconds)
 
     def may_wait(self, session_ids: Collection[bytes]) -> bool:
         """Return whether a sharing for `session_ids` would gain from further sessions, and has the time."""

@@ -1,10 +1,10 @@
-"""A member that alone was slow twice paces its next entry, and no holder waits for that at a manual close."""
+"""A member that alone was slow does not pace its next entry, for which no holder would delay a close."""
 
 import pytest
 
 from peermean.protocol.entry.load import MAX_PACING_SECONDS
 from peermean.testing.checked_network import CheckedNetwork
-from tests.open_bugs.support import MEMBER, MEMBER_COUNT, expect_failure, pause_member
+from tests.open_bugs.support import MEMBER, MEMBER_COUNT, pause_member
 
 
 @pytest.mark.parametrize(
@@ -13,7 +13,7 @@ from tests.open_bugs.support import MEMBER, MEMBER_COUNT, expect_failure, pause_
         (0, 0),
         (1, 0),
         (2, 5),
-        pytest.param(2, 0, marks=expect_failure("the paced entry begins after the holders have frozen")),
+        (2, 0),
     ],
 )
 def test_submission_of_an_idle_member_counts_seconds_before_a_manual_close(pause_count, grace_seconds):
