@@ -1,22 +1,8 @@
-"""Roster changes that fork a node or delay a session."""
+"""A roster change that delays a session."""
 
-from tests.open_bugs.support import MEMBER, parametrize_trigger
-from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
+from tests.open_bugs.support import parametrize_trigger
+from tests.protocol.amendments.support import MEMBERS, Network
 from tests.protocol.amendments.test_counted_members import submit_again
-
-
-@parametrize_trigger(
-    "is_installed", False, True, "a node runs an installed file without the chain's decision"
-)
-def test_file_that_is_installed_during_another_amendment_forks_no_node(is_installed):
-    network = Network()
-    roster = network.assemble_file(policy={"minimum_inputs": 4})
-    network.crash(MEMBER)
-    decided_roster = network.amend_roster(policy=NEW_POLICY)
-    network.roster_directories[MEMBER] += [roster] * is_installed
-    network.restart(MEMBER)
-    network.run_for(60)
-    assert network.get_roster(MEMBER).roster_id == decided_roster.roster_id
 
 
 @parametrize_trigger("absent_count", 1, 2, "a deferral needs a quorum of members that are in both versions")

@@ -23,6 +23,7 @@ from peermean.api.config import NodeConfig
 from peermean.core_dumps import disable_core_dumps
 from peermean.errors import InvalidInputError, PeermeanError, UnavailableError
 from peermean.membership.identity import Identity
+from peermean.membership.roster import Roster
 from peermean.node.archive import earlier_result_store
 from peermean.node.http.api import create_application
 from peermean.node.http.arrivals import add_arrival_tracker
@@ -35,6 +36,7 @@ from peermean.node.runtime.engine_selection import load_engine_class
 from peermean.node.runtime.guarded_tasks import run_with_retries
 from peermean.node.runtime.logs import configure_logging
 from peermean.node.runtime.memory import configure_allocator, configure_garbage_collector
+from peermean.node.runtime.roster_copies import RosterCopyStore
 from peermean.node.runtime.roster_fetcher import RosterFetcher
 from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.node.runtime.scheduler import configure_thread_switching
@@ -113,6 +115,7 @@ class _Supervisor:
         """The archived keys that the next opening must record as lost."""
         self._abort_history = AbortHistory(time.monotonic)
         self._has_started = False
+        self._rejected_roster: Roster | None = None
 
     async def run(self) -> None:
         loop, delay_seconds = asyncio.get_running_loop(), 0.0
@@ -131,6 +134,9 @@ class _Supervisor:
                     raise
                 logger.error("cannot use the store; retrying", extra={"error": repr(error)})
                 await self._reject_requests(STORAGE_RETRY_SECONDS)
+            if rejected_roster := self._rejected_roster:
+                self._rejected_roster = None
+                self._rosters.discard_versions(rejected_roster)
             corruption, self._corruption = self._corruption, None
             if isinstance(corruption, DamagedValueError):
                 self._lost_keys = corruption.archived_keys
@@ -272,6 +278,14 @@ class _Supervisor:
                     "a witness has a later record than this store: either the store was restored, "
                     "or another node has run with this member's key; restarting to check the store"
                 )
+                return
+            if roster := node.engines.find_rejected_roster():
+                logger.error(
+                    "the alliance has decided another version than this file; restarting without it",
+                    extra={"version": roster.version},
+                )
+                RosterCopyStore(node.store).delete_copy(roster)
+                self._rejected_roster = roster
                 return
             if node.engines.has_skipped_version:
                 logger.info("an earlier roster version is available now; restarting")

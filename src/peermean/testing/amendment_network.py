@@ -128,6 +128,10 @@ class SimulatedMember(EngineSet):
 
     def _run_round(self) -> None:
         self.roster_exchange.handle_round()
+        if rejected := self.find_rejected_roster():
+            directory = self._simulation.roster_directories[self._address]
+            del directory[directory.index(rejected) :]
+            self._host.abort()
         self._host.call_later(IDLE_ROUND_SECONDS, self._run_round)
 
     def _store_roster(self, roster: Roster) -> None:

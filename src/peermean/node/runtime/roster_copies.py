@@ -41,6 +41,9 @@ class RosterCopyStore:
                     self._store.write(SUCCESSOR_PREFIX + previous_id.hex(), encoded)
                 self._stored_ids.add(roster.roster_id)
 
+    def delete_copy(self, roster: Roster) -> None:
+        self._store.delete_prefix(SUCCESSOR_PREFIX + roster.draft.previous_id.hex())
+
     def _find_original(self, first_roster: Roster) -> Roster | None:
         """Return the copy whose draft the seed signature of `first_roster` signs, if that is another draft.
 

@@ -55,6 +55,21 @@ class RosterWatcher:
             if is_successor:
                 self.extend_chain(roster)
 
+    def discard_versions(self, first_roster: Roster) -> None:
+        """Rename the files from `first_roster` on, which the directory then ignores."""
+        for roster in reversed(self.rosters[self.rosters.index(first_roster) :]):
+            path = get_roster_path(self.path, roster.version)
+            try:
+                if load_roster(path).roster_id == roster.roster_id:
+                    path.replace(path.with_suffix(".rejected"))
+            except (OSError, PeermeanError) as error:
+                logger.error("cannot rename a roster file", extra={"file": path, "error": str(error)})
+            self.rosters.pop()
+            self.install_times.pop(roster.version, None)
+            self._accepted_files.discard(path)
+            self._versions_without_file.discard(roster.version)
+        self._file_states, self._settled_directory_state = {}, None
+
     def replace_chain(self, roster: Roster) -> None:
         """Trust `roster` as the first version, and check every file against it again."""
         self.rosters, self.install_times = [], {}

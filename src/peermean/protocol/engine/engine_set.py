@@ -69,6 +69,25 @@ class EngineSet(ABC):
             for version, roster in self.lineage.rosters.items()
         )
 
+    def find_rejected_roster(self) -> Roster | None:
+        """Return an installed file in place of which its predecessor's chain has decided another version.
+
+        The environment discards it with its successors, and restarts. One that has run a session stays.
+        """
+        for engine in reversed(self.engines):
+            version = self.lineage.find_next_chain_version(engine.services.roster.version)
+            if version is not None:
+                roster, seal = self.lineage.rosters[version], engine.chain.succession.seal
+                if roster.document.decision:
+                    return None
+                last_version = _get_last_version(engine)
+                is_sealed_by_other = seal is not None and seal.roster_id != roster.roster_id
+                if last_version >= version or (last_version + 1 == version and is_sealed_by_other):
+                    return roster
+            if engine.chain.next_slot_number or engine.lifecycle.registry.announcement_counts:
+                return None
+        return None
+
     def _find_identity(self, roster: Roster) -> Identity | None:
         """Return the current or retired keys with which this member runs the chain that `roster` starts."""
         index = roster.find_index(self._identity.name)
@@ -89,6 +108,9 @@ class EngineSet(ABC):
                 self._follow_newest_version(engine)
             if (identity := self._find_identity(roster)) is not None:
                 self._start_engine(roster, identity, is_new_member)
+        for engine in self.engines:  # A rejected file has left a summary that ends before its chain does.
+            for version in range(engine.services.roster.version, _get_last_version(engine)):
+                self.lineage.summaries.delete_summary(engine.services.host, version)
 
     def _follow_newest_version(self, engine: Engine) -> None:
         if self.lineage.find_next_chain_version(engine.services.roster.version) is not None:
@@ -126,3 +148,8 @@ class EngineSet(ABC):
         self.engines.append(engine)
         self._follow_newest_version(engine)
         self._run_engine(engine, is_first_run)
+
+
+def _get_last_version(engine: Engine) -> int:
+    """Return the newest version that has started or continued the chain of `engine`."""
+    return engine.services.roster.version + engine.chain.succession.continued_count

@@ -94,9 +94,19 @@ class SummaryStore:
         """Return whether `summary` ranks above the stored one, and has replaced it."""
         if not self.is_improvement(summary.last_version, summary.rank):
             return False
-        host.write(f"{SUMMARY_PREFIX}{summary.last_version:010d}", encode(summary))
+        host.write(_get_key(summary.last_version), encode(summary))
         self._index_summary(summary)
         return True
+
+    def delete_summary(self, host: Host, last_version: int) -> None:
+        if summary := self.summaries.pop(last_version, None):
+            host.delete_prefix(_get_key(last_version))
+            self._remove_sessions(summary)
+            self._covered_versions = {
+                version
+                for item in self.summaries.values()
+                for version in range(item.first_version, item.last_version + 1)
+            }
 
     def list_missing_versions(self, stop_version: int) -> Sequence[int]:
         return [version for version in range(1, stop_version) if version not in self._covered_versions]
@@ -109,12 +119,19 @@ class SummaryStore:
             if last_version < stop_version:
                 yield from ((self.summaries[last_version], session) for session in sessions)
 
+    def _remove_sessions(self, summary: ChainSummary) -> None:
+        for session in summary.sessions:
+            self._period_sessions[session.period_digest].pop(summary.last_version, None)
+
     def _index_summary(self, summary: ChainSummary) -> None:
         version = summary.last_version
         if previous := self.summaries.get(version):
-            for session in previous.sessions:
-                self._period_sessions[session.period_digest].pop(version, None)
+            self._remove_sessions(previous)
         self.summaries[version] = summary
         self._covered_versions.update(range(summary.first_version, version + 1))
         for session in summary.sessions:
             self._period_sessions[session.period_digest].setdefault(version, []).append(session)
+
+
+def _get_key(last_version: int) -> str:
+    return f"{SUMMARY_PREFIX}{last_version:010d}"
