@@ -6,6 +6,7 @@ backup of any age. No step is forced, so an intact member may start arbitrarily 
 A backup can predate the announcement. A confirmed gap that omits the session refuses it on its arrival.
 
 If no honest disk keeps a decision that a restored member had, or a lock, no rule can protect it.
+A member rejects a skipped decision from its own signature on, not only with all; see `reopening_model`.
 """
 
 from enum import Enum, IntEnum, auto

@@ -19,6 +19,7 @@ from peermean.protocol.chain.admitted_sessions import AdmittedSessions
 from peermean.protocol.chain.checkpoint import Checkpoint
 from peermean.protocol.chain.counted_members import CountedMembers
 from peermean.protocol.chain.eligibility import Eligibility
+from peermean.protocol.chain.gap_reopening import GapReopening
 from peermean.protocol.chain.grace_period import PendingRequestReports
 from peermean.protocol.chain.input_migration import InputMigration
 from peermean.protocol.chain.inputs import InputRequests
@@ -64,8 +65,6 @@ from peermean.statistics.plan import PassTotals
 
 UPDATE_PRIORITY = -1
 _DECISION_PREFIX = "decision/"
-_CONFIRMED_GAP_KEY = "confirmed-gap"
-"""The latest `Gap.slot_number` for which this member has had every confirmation."""
 
 
 class NumberedDecision(msgspec.Struct, array_like=True, frozen=True):
@@ -119,8 +118,13 @@ class Chain:
             services, self.sessions, self.pool, self.pipeline.entry.registers.holders
         )
         self.others = OtherChains(services, self.queue_update)
+        self.reopening = GapReopening(services, self.queue_update)
         self.loss_confirmations = LossConfirmations(
-            services, self._find_undecided_sessions, self.others.find_expelled_mask, self._handle_confirmation
+            services,
+            self._find_undecided_sessions,
+            self.others.find_expelled_mask,
+            self.reopening,
+            self.queue_update,
         )
         self.skips = SlotSkips(
             services,
@@ -218,6 +222,10 @@ class Chain:
         for key in host.list_keys(_DECISION_PREFIX):
             stored = _decision_decoder.decode(host.read(key) or b"")
             self._adopt_decision(stored.slot_number, stored.decision)
+        self.reopening.set_gap(self.succession.gap, is_stored=True)
+        self.decision_listeners.append(
+            lambda *_: self.reopening.set_gap(self.succession.gap, is_stored=False)
+        )
         self._move_head()
         self._erase_obsolete_keys()
         self.queue_update()
@@ -296,6 +304,7 @@ class Chain:
         for listener in self.finish_listeners:
             listener(session_id)
         self.loss_confirmations.remove_session(session_id)
+        self.reopening.remove_session(session_id)
         self.queue_update()
 
     def request_admissions(self) -> None:
@@ -354,7 +363,9 @@ class Chain:
         number = find_slot_number(self._services.roster, consensus_id)
         if number is None or number >= self.next_slot_number or number in self.slots:
             return number in (self.next_slot_number, self.head.number)
-        return self._accepts_skipped_slot(number) or any(map(self._lacks_decision, self._registry.unfinished))
+        return self._is_in_unconfirmed_gap(number) or any(
+            map(self._lacks_decision, self._registry.unfinished)
+        )
 
     def read_decision(self, consensus_id: bytes) -> bytes | None:
         """Return the encoded decision of that slot, or else the latest one."""
@@ -368,7 +379,9 @@ class Chain:
         number, decision = fetched.slot_number, fetched.decision
         if number < 0 or not decision.verify(roster, compute_consensus_id(roster, number), MANIFEST_ROLE):
             raise ProtocolViolationError(f"the decision of slot {number} has no valid quorum")
-        if number >= self.next_slot_number or self.needs_decision(compute_consensus_id(roster, number)):
+        if self._is_in_unconfirmed_gap(number):
+            self._adopt_skipped_decision(number, decision)
+        elif number >= self.next_slot_number or self.needs_decision(compute_consensus_id(roster, number)):
             self._adopt_decision(number, decision)
 
     def queue_update(self) -> None:
@@ -384,7 +397,13 @@ class Chain:
         if gap := self.succession.unconfirmed_gap:
             counts = tuple(sorted(self._registry.announcement_counts.items()))
             forked_ids = tuple(sorted(self._registry.forked_ids))
-            return UndecidedSessions(gap.slot_number, self.eligibility.list_pending_ids(), counts, forked_ids)
+            pending_ids, unfinished_ids = (
+                self.eligibility.list_pending_ids(),
+                sorted(self._registry.unfinished),
+            )
+            return UndecidedSessions(
+                gap.round_slot_number, pending_ids, counts, forked_ids, tuple(unfinished_ids)
+            )
         lost_ids = (
             session_id
             for session_id, admission in self.head.agreement.rules.admissions.items()
@@ -393,18 +412,20 @@ class Chain:
         )
         return UndecidedSessions(NO_GAP, tuple(sorted(lost_ids)))
 
-    def _handle_confirmation(self) -> None:
+    def _is_in_unconfirmed_gap(self, number: int) -> bool:
         gap = self.succession.unconfirmed_gap
-        if gap and self.loss_confirmations.list_confirmed_ids(gap.slot_number):
-            self._services.host.write(_CONFIRMED_GAP_KEY, b"%d" % gap.slot_number)
-        self.queue_update()
+        return gap is not None and number in range(gap.first_skipped_number, gap.slot_number)
 
-    def _accepts_skipped_slot(self, number: int) -> bool:
-        """A member that may have voted to confirm the gap must not help to finish a skipped slot."""
-        gap = self.succession.unconfirmed_gap
-        if gap is None or number not in range(gap.first_skipped_number, gap.slot_number):
-            return False
-        return self._services.host.read(_CONFIRMED_GAP_KEY) != b"%d" % gap.slot_number
+    def _adopt_skipped_decision(self, number: int, decision: Decision) -> None:
+        adopt_decision = partial(self._adopt_decision, number, decision)
+        consumed_ids = decode_any_slot_value(decision.value).consumed_ids
+        pending_id = next(filter(self.eligibility.find_pending_record, consumed_ids), None)
+        if (
+            self.reopening.accept_evidence(pending_id, adopt_decision)
+            if pending_id
+            else self.reopening.is_accepting
+        ):
+            adopt_decision()
 
     def _has_skipped_decision(self, session_id: bytes) -> bool:
         return self.succession.gap is not None and self.find_slot(session_id) is not None
@@ -480,6 +501,7 @@ class Chain:
             self.sessions,
             self.pool,
             self.loss_confirmations,
+            self.reopening,
             self._counted_members,
             self.others,
             self.admission_requests,

@@ -8,16 +8,20 @@ A member signs the digest of all sessions that need a confirmation in its view: 
 skipped slots, and otherwise the lost ones. A member that has a decision or a result offers it by the ordinary
 catch-up, and until then signs another digest than the others. After skipped slots the digest also covers the
 announcement counts and forks: the others may not know that session, and would refuse it on its arrival.
+It covers the unfinished sessions too, so that every member has a result before the gap is confirmed.
 """
 
+import math
 from collections.abc import Callable
 from itertools import filterfalse
 from typing import NamedTuple
 
 from peermean.crypto.hashing import compute_digest
+from peermean.protocol.chain.gap_reopening import GapReopening
 from peermean.protocol.chain.signature_flood import SignatureFlood, SignatureFrame
 from peermean.protocol.core.quorum import MemberMask, format_member_names
 from peermean.protocol.core.step import Callback
+from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
 from peermean.protocol.services import Services
 
 NO_GAP = -1
@@ -30,14 +34,16 @@ class LossSignatures(SignatureFrame, tag=236, frozen=True):
 
 
 class UndecidedSessions(NamedTuple):
-    gap_slot_number: int
-    """`Gap.slot_number` of the unconfirmed gap, or `NO_GAP` if the sessions are lost."""
+    round_slot_number: int
+    """`Gap.round_slot_number` of the unconfirmed gap, or `NO_GAP` if the sessions are lost."""
     session_ids: tuple[bytes, ...]
     """Sorted."""
     announcement_counts: tuple[tuple[int, int], ...] = ()
     """Sorted by organizer. Empty for `NO_GAP`."""
     forked_ids: tuple[bytes, ...] = ()
     """Sorted. A restored organizer can reuse sequence numbers, so equal counts can hide a session."""
+    unfinished_ids: tuple[bytes, ...] = ()
+    """Sorted. Empty for `NO_GAP`."""
 
 
 class LossConfirmations(SignatureFlood):
@@ -48,12 +54,15 @@ class LossConfirmations(SignatureFlood):
         services: Services,
         find_sessions: Callable[[], UndecidedSessions],
         find_expelled_mask: Callable[[], MemberMask],
+        reopening: GapReopening,
         on_confirmed: Callback,
     ) -> None:
         super().__init__(services)
         self._find_sessions = find_sessions
         self._find_expelled_mask = find_expelled_mask
         self._on_confirmed = on_confirmed
+        self._reopening = reopening
+        self._changed_at_seconds = math.inf
         self._is_complete = False
         self._sessions = UndecidedSessions(NO_GAP, ())
 
@@ -65,9 +74,9 @@ class LossConfirmations(SignatureFlood):
         if self.has_signed(session_id):
             self.services.host.delete_prefix(_SIGNED_PREFIX + session_id.hex())
 
-    def list_confirmed_ids(self, gap_slot_number: int) -> tuple[bytes, ...]:
-        """Return the sessions that every member has confirmed for that gap, or as lost for `NO_GAP`."""
-        is_confirmed = self._is_complete and self._sessions.gap_slot_number == gap_slot_number
+    def list_confirmed_ids(self, round_slot_number: int) -> tuple[bytes, ...]:
+        """Return the sessions that every member has confirmed in that round, or as lost for `NO_GAP`."""
+        is_confirmed = self._is_complete and self._sessions.round_slot_number == round_slot_number
         return self._sessions.session_ids if is_confirmed else ()
 
     def list_missing_members(self, session_id: bytes) -> list[int]:
@@ -77,7 +86,7 @@ class LossConfirmations(SignatureFlood):
     def describe_delay(self, missing_members: list[int]) -> str:
         names = format_member_names(self.services.roster, missing_members)
         condition = f"once every node has confirmed that it has no result; that is missing from {names}"
-        if self._sessions.gap_slot_number == NO_GAP:
+        if self._sessions.round_slot_number == NO_GAP:
             return (
                 "too many holders have lost or restored their disks, so it cannot finish. It is refused "
                 f"{condition}. Start those nodes. Its organizer should cancel it only if no member has ever "
@@ -93,13 +102,20 @@ class LossConfirmations(SignatureFlood):
         return [member for member in members if member not in self._signatures and not is_expelled[member]]
 
     def _update_statement(self) -> None:
+        now_seconds = self.services.host.get_monotonic_seconds()
         if (sessions := self._find_sessions()) != self._sessions:
-            self._sessions, self._is_complete = sessions, False
+            self._sessions, self._is_complete, self._changed_at_seconds = sessions, False, now_seconds
         self._set_statement(compute_digest("lost sessions", self.services.roster.roster_id, sessions))
         if sessions.session_ids:
             for session_id in filterfalse(self.has_signed, sessions.session_ids):
                 self.services.host.write(_SIGNED_PREFIX + session_id.hex(), b"")
-            self._sign_statement()
+            # A signature ends the acceptance of results, so those that are still spreading get time.
+            is_early = (
+                self._reopening.is_accepting and now_seconds < self._changed_at_seconds + MAX_LAG_SECONDS
+            )
+            if sessions.round_slot_number == NO_GAP or (self._reopening.is_round_durable and not is_early):
+                self._reopening.is_accepting = False
+                self._sign_statement()
             self._handle_new_signatures()  # A missing member may have been expelled.
 
     def _handle_new_signatures(self) -> None:

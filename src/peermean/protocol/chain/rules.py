@@ -9,8 +9,9 @@
 | Lost session   | Every member's loss confirmation                      | Consumed as refused             |
 | Gap            | A resumption slot, which has no other item            | No session proceeds             |
 | Confirmation   | A gap; every member's loss confirmation               | The sessions proceed            |
+| Reopening      | An unconfirmed gap; a member's request                | Its confirmations are void      |
 
-`amendment_rules` has the other items, and `slot_skips` the reasons for the last two.
+`amendment_rules` has the other items. `slot_skips` and `gap_reopening` explain the last three.
 A snapshot is final, so a session with too few inputs is refused at once. The sessions of one period count
 each member only in the first that is opened.
 """
@@ -31,6 +32,7 @@ from peermean.protocol.chain.admitted_sessions import AdmittedSessions, SessionT
 from peermean.protocol.chain.amendment_rules import AmendmentRules, decode_expelled
 from peermean.protocol.chain.counted_members import CountedMembers
 from peermean.protocol.chain.eligibility import Eligibility
+from peermean.protocol.chain.gap_reopening import GapReopening
 from peermean.protocol.chain.loss_confirmations import NO_GAP, LossConfirmations
 from peermean.protocol.chain.other_chains import OtherChains
 from peermean.protocol.chain.pool import CertificatePool
@@ -49,7 +51,7 @@ from peermean.statistics.versions import FORMAT_VERSION
 ROSTER_CHANGE_ID = b"roster"
 """Among the IDs of ready sessions, it stands for the next roster version."""
 GAP_ID = b"gap"
-"""It stands for the gap of a resumption slot, or for its confirmation. No other ID is ready with it."""
+"""It stands for a gap, its confirmation or its reopening. No other ID is ready with it."""
 MAX_CONSENT_COUNT = 8 * MAX_SESSION_COUNT
 """Bounds a slot's value. Beyond it, a repeat counts only if its session closes last."""
 
@@ -67,6 +69,7 @@ class SlotRules:
         sessions: AdmittedSessions,
         pool: CertificatePool,
         loss_confirmations: LossConfirmations,
+        reopening: GapReopening,
         counted_members: CountedMembers,
         others: OtherChains,
         requests: AdmissionRequests,
@@ -89,6 +92,7 @@ class SlotRules:
         self._sessions = sessions
         self.pool = pool
         self._loss_confirmations = loss_confirmations
+        self._reopening = reopening
         self._counted_members = counted_members
         self._requests = requests
         self._eligibility = eligibility
@@ -159,7 +163,7 @@ class SlotRules:
 
         `amendment` defaults to the one that this member would propose for the agenda's next roster.
         """
-        is_gap_item = agenda.first_skipped_number is not None or agenda.confirmed_ids
+        is_gap_item = agenda.first_skipped_number is not None or agenda.confirmed_ids or agenda.reopens_gap
         if is_gap_item or self._first_skipped_number is not None:
             return self._derive_gap_value(coordinator, agenda)
         items = agenda.roster_items
@@ -224,19 +228,22 @@ class SlotRules:
         )
 
     def _build_gap_agenda(self) -> Agenda:
-        """Return an empty one unless a gap or its confirmation is due."""
+        """Return an empty one unless a gap, its confirmation or its reopening is due."""
         if self._first_skipped_number is not None or self._unconfirmed_gap is None:
             return Agenda(first_skipped_number=self._first_skipped_number)
-        confirmed_ids = self._loss_confirmations.list_confirmed_ids(self._unconfirmed_gap.slot_number)
-        is_current = confirmed_ids and confirmed_ids == self._eligibility.list_pending_ids()
-        return Agenda(confirmed_ids=confirmed_ids if is_current else ())
+        confirmed_ids = self._loss_confirmations.list_confirmed_ids(self._unconfirmed_gap.round_slot_number)
+        if confirmed_ids and confirmed_ids == self._eligibility.list_pending_ids():
+            return Agenda(confirmed_ids=confirmed_ids)
+        return Agenda(reopens_gap=self._reopening.is_requested)
 
     def _derive_gap_value(self, coordinator: int, agenda: Agenda) -> SlotValue | None:
         if agenda != self._build_gap_agenda():
             return None
         gap = self._unconfirmed_gap
         if (first_number := self._first_skipped_number) is not None:
-            gap = Gap(gap.first_skipped_number if gap else first_number, self.slot_number)
+            gap = Gap(gap.first_skipped_number if gap else first_number, self.slot_number, self.slot_number)
+        elif gap is not None and agenda.reopens_gap:
+            gap = replace(gap, round_slot_number=self.slot_number)
         elif gap is not None:
             unadmitted_ids = tuple(key for key in agenda.confirmed_ids if key not in self.admissions)
             gap = replace(gap, is_confirmed=True, unadmitted_ids=unadmitted_ids)

@@ -71,6 +71,8 @@ class Agenda(msgspec.Struct, array_like=True, frozen=True):
     """Only in a resumption slot: the number of the slot after the decision that it follows."""
     confirmed_ids: tuple[bytes, ...] = ()
     """All unconsumed sessions, to confirm the gap. The agenda then has no other item."""
+    reopens_gap: bool = False
+    """Whether a new round of confirmations begins. The agenda then has no other item."""
 
     @property
     def session_ids(self) -> list[bytes]:

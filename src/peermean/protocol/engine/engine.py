@@ -10,7 +10,7 @@ from peermean.protocol.components.runtime import Runtime
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core import frames
 from peermean.protocol.core.host import Host
-from peermean.protocol.core.quorum import decode_bitmap
+from peermean.protocol.core.quorum import HONEST_MAJORITY_COUNT, decode_bitmap
 from peermean.protocol.engine.chain_link import ChainLink
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.light_service import LightService
@@ -79,7 +79,9 @@ class Engine(Runtime):
         self.add_components(ObservationRecorder(self.services, self.lifecycle.registry, self.chain.sessions))
         self.add_components(LightService(self.chain), self.chain.abstentions, self.chain.loss_confirmations)
         self.add_components(self.chain.barrier, self.chain.admission_requests, self.chain.pending_requests)
-        self.add_components(self.chain.skips)
+        self.add_components(self.chain.skips, self.chain.reopening)
+        self.chain.reopening.has_all_decisions = self._has_all_decisions
+        self.chain.reopening.on_acceptance = lifecycle.inventory.publish_inventory
         self.owner.input_listeners += self.chain.request_admissions, self.chain.pending_requests.send_report
 
     @property
@@ -146,6 +148,13 @@ class Engine(Runtime):
     def _handle_storage_checked(self) -> None:
         super()._handle_storage_checked()
         self.chain.queue_update()
+
+    def _has_all_decisions(self) -> bool:
+        """Few neighbors of an old roster version may be left, and expelled ones never report."""
+        catch_up, is_expelled = self.lifecycle.catch_up, self.chain.others.find_expelled_mask()
+        remaining_count = sum(not is_expelled[peer] for peer in self.services.neighbors)
+        has_reports = len(catch_up.peer_inventories) >= min(HONEST_MAJORITY_COUNT, remaining_count)
+        return has_reports and catch_up.has_all_decisions(self.chain.next_slot_number)
 
     def _abandon_check(self, detector: RollbackDetector) -> None:
         if self.lifecycle.is_caught_up():

@@ -249,11 +249,13 @@ class SessionLifecycle:
             self.inventory.publish_inventory()  # The neighbors may have further decisions.
         elif record := self.registry.unfinished.get(frame.result_id):
             verified = self._verify_reply(frame)
-            if not is_frozen_outcome(frame.outcome) or self.outcome_poll.accept_earlier_outcome(peer, record):
-                self._services.counters["fetched_outcomes"] += 1
-                self._run_session_job(
-                    record.session_id, partial(self._finish_session, record, verified, None)
-                )
+            store_outcome = partial(self._store_fetched_outcome, verified)
+            if verified.outcome is None or is_frozen_outcome(frame.outcome):
+                is_final = self.outcome_poll.accept_earlier_outcome(peer, record)
+            else:
+                is_final = self.chain.reopening.accept_outcome(peer, verified.outcome, store_outcome)
+            if is_final:
+                store_outcome()
             else:
                 self.outcome_exchange.request_next_source(record.session_id)
         elif frame.result_id in self.outcomes.list_lost_ids():
@@ -261,6 +263,11 @@ class SessionLifecycle:
             if verified.refusal == self.registry.read_required_record(frame.result_id).refusal:
                 self._run_session_job(frame.result_id, partial(self._restore_outcome, verified))
                 self.outcome_exchange.fetch_damaged_outcomes()
+
+    def _store_fetched_outcome(self, verified: VerifiedOutcome) -> None:
+        if record := self.registry.unfinished.get(verified.session_id):
+            self._services.counters["fetched_outcomes"] += 1
+            self._run_session_job(record.session_id, partial(self._finish_session, record, verified, None))
 
     def _restore_outcome(self, verified: VerifiedOutcome) -> None:
         is_unsettled = verified.session_id in self.outcomes.missing_ids

@@ -41,6 +41,8 @@ class Gap(msgspec.Struct, array_like=True, frozen=True):
     first_skipped_number: int
     slot_number: int
     """That of the resumption slot, which follows them."""
+    round_slot_number: int
+    """That of the slot which began the current round of confirmations; see `chain.gap_reopening`."""
     is_confirmed: bool = False
     """Whether every member has confirmed that no skipped slot has consumed one of its sessions."""
     unadmitted_ids: tuple[bytes, ...] = ()

@@ -1,0 +1,49 @@
+# A result that only a cheater has after a joint restore
+
+## Problem
+
+Every honest member is restored from a backup that precedes a session's manifest. All confirm the gap, and the chain refuses the session. A cheater confirms too, but keeps the result.
+It gave that to a node with an empty disk, which then reported `done` beside the others' `refused`. The model for the fix showed a run without a lost disk: any member took the result between its confirmation and the refusal.
+
+## What no rule can do
+
+Take two runs with the same backups of an open session. In run A, all nodes stop and are restored. In run B the session first gets its result, and a cheater keeps it. Afterwards it behaves as in A.
+Every honest member has the same disk and the same messages in both, so it acts the same.
+
+1. If the session ever ends in A, it ends so in B. Its end in A cannot depend on B's result, because inputs can change between the backups and the close. So in some run B the session has two certificates.
+2. `session verify` is a function of one outcome and its roster. It accepted B's result before the restore, and so it does afterwards. It must accept A's outcome too.
+3. No honest member need have seen the result. The restored members and the cheaters can be a quorum, while the others were off.
+
+So either no session that was open at a joint restore ever ends, which locks its period for good, or a file with the first result can exist. The product takes the second.
+A refusal as lost thus asserts that *no honest member's disk has a result*, and not that none was certified. The same holds for a cancellation after a gap, and for a session that proceeds after one.
+
+What remains possible is that honest full members agree from the restore on.
+
+## Options
+
+They were compared by argument. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A result replaces a refusal as lost | Everybody converges, light members too. But a cheater could change a final answer at any time, after the period has run again |
+| The chain lists the voided sessions | It protects an empty disk, but not a member that gets the result just before that decision |
+| A member rejects results once it has every confirmation | The cheater chooses who gets its confirmation first |
+| A second, binding round of confirmations | All members must be up at once. If one has taken the result in between, the others wait for good |
+| The chain lists each recovered result | The list grows with the backups' age, in every later decision, and each voter needs the outcome first |
+| **A member that has signed asks the chain to void all confirmations** | Chosen. It costs one number in the gap, and replaces the stored mark of a complete confirmation. Confirmations of members that have stopped again still count |
+
+`protocol/chain/gap_reopening.py` has the rules. A result that an honest member has can always start a new round, because the gap cannot be confirmed without that member.
+
+## Checks
+
+`tests/model/engine/reopening_model.py` was written first. It has 3 honest members with any number of rounds, restarts and lost disks, in 654 states. Each of its 6 rules has a counterexample.
+`tests/faults/test_forgotten_results.py` has the empty disk, a result before and after the gap's confirmation, a late outcome and decision, and false requests.
+
+## Costs and limits
+
+- Members sign 5 s after their list of sessions has last changed, so a refusal after a joint restore comes that much later.
+- A late node's results need one more slot, and so a quorum of their roster version, if its neighbors have signed or restarted. That takes 2 to 10 s more.
+- A replaced disk that has heard from under 5 neighbors downloads each outcome from 3.
+- A cheater can void the confirmations every 10 s without being named. That matters only if the members are never all up together.
+- A light member still takes the first outcome from one gateway. So does an unmarked copy of a disk from before the gap, until a witness exposes it.
+- A member that loses its disk again can forget a result that only it had.
