@@ -30,7 +30,7 @@ from peermean.protocol.register.versions import Entry, SignedVersion, Version
 VERSION_COST = 1
 """All versions of a session have one size, so the budget counts versions."""
 WITNESS_DELAY_SECONDS = IDLE_ROUND_SECONDS
-"""The witnesses get the registers' writes in the background, with at most one record in this time."""
+"""The witnesses get a first write at once, without being awaited, and later ones at this interval."""
 _UNVERIFIED_KEY = "entry/unverified-slots"
 """After an unverified disk: the first slot that this member has seen proposed since. Empty until then."""
 
@@ -54,7 +54,7 @@ class Registers:
         self._services = services
         self._witnessed: dict[bytes, bool] = {}
         """Per joined session: whether the witnesses know that this member may have answered in it."""
-        self._has_unwitnessed_writes = False
+        self._has_unwitnessed_writes = self._is_record_throttled = False
         self._unchecked_ids: set[bytes] = set()
         """The sessions that were open and not frozen before the first disk check."""
         services.rollback_detector.check_listeners.append(self._abstain_if_unverified)
@@ -212,10 +212,12 @@ class Registers:
         return Reply(reply.phase, reply.version_digest, verdicts, reply.shown)
 
     def _schedule_witness_record(self) -> None:
-        if not self._has_unwitnessed_writes:
-            self._has_unwitnessed_writes = True
-            self._services.host.call_later(WITNESS_DELAY_SECONDS, self._inform_witnesses)
+        self._has_unwitnessed_writes = True
+        if not self._is_record_throttled:
+            self._inform_witnesses()
 
     def _inform_witnesses(self) -> None:
-        self._has_unwitnessed_writes = False
-        self._services.rollback_detector.record_action(None)
+        self._is_record_throttled, self._has_unwitnessed_writes = self._has_unwitnessed_writes, False
+        if self._is_record_throttled:
+            self._services.rollback_detector.record_action(None)
+            self._services.host.call_later(WITNESS_DELAY_SECONDS, self._inform_witnesses)
