@@ -62,6 +62,7 @@ class Node:
         engines = Mock(versions=[])
         engines.scheduler.guard.history.is_suspended.return_value = False
         engines.scheduler.guard.store.is_stopped = False
+        engines.scheduler.guard.history.failure_count = 0
         clock = Mock(describe_wrong_clock=lambda: None)
         self.automation = Automation(
             config, engines, self.sessions, Mock(list_schedules=list), ExportStore(store), self.alerts, clock

@@ -91,3 +91,18 @@ def test_replacing_session_does_not_get_an_export_that_the_member_has_overridden
     assert node.export_data(encode_cost(5000)) == [5000] * has_export
     assert f"your input to session {node.session_id}" in node.get_warning()
     assert node.has_alert()
+
+
+@pytest.mark.parametrize("has_export", [False, True])
+def test_override_holds_although_the_refusal_has_discarded_a_pending_correction(node, has_export):
+    refused_id = node.session_id
+    if has_export:
+        node.export_data(encode_cost(5000))
+        node.sessions.manual_input_listeners.append.call_args.args[0](refused_id)
+    node.inputs.clear()
+    node.sessions.accepts_automatic_input = lambda session_id: session_id != refused_id
+    node.sessions.is_withdrawn.return_value = False
+    node.end_sessions("refused")
+    node.open_session("organizer 1", "2027-01")
+    assert node.export_data(encode_cost(5000)) == [5000] * has_export
+    assert f"your input to session {refused_id}" in node.get_warning()

@@ -19,6 +19,7 @@ from peermean.files.costs.vocabulary import (
     DEDUCTION_WORD,
     DESCRIPTIVE_FLAG_COLUMN,
     FLAT_UNIT,
+    PIVOT_CAPTION,
     QUANTITY_UNIT,
     SCALE_WORD,
     classify_column,
@@ -202,6 +203,17 @@ class AmountColumnChecker:
                 entry = f"{name}=total of {self._get_name(count_index)}"
                 problem = f"may be the total of several loads; set value_meaning to {entry!r}"
                 yield index, f"{problem}, or to {f'{name}=count'!r} if it is the cost of one"
+            elif (
+                (match := PIVOT_CAPTION.fullmatch(name))
+                and not match["mean"]
+                and index == self._cost_indexes[0]
+                and not self._has_load_numbers
+            ):
+                problem = "may cover several loads; summarize the costs by their average"
+                yield (
+                    index,
+                    f"{problem}, or set value_meaning to {f'{name}=count'!r} if it is the cost of one",
+                )
             if self._is_percentage(rows, index):
                 entry = f"{name}=per 100 {self._get_name(self._cost_indexes[0])}"
                 problem = f"may be a percentage; set value_meaning to {entry!r}"

@@ -22,6 +22,7 @@ class Findings:
         self.date_counts: Counter[date] = Counter()
         self.sheet: str | None = None
         self.has_load_numbers = False
+        self.last_row_number = self.last_caption_row_number = 0
         self.rows_outside_dates: dict[tuple[int | None, str], dict[Decimal | None, str]] = {}
         """By catalog index (None if empty) and load number: the first row outside the dates for each amount
         with a total's label, and under None the first with any other amount."""

@@ -8,6 +8,7 @@ from itertools import islice, pairwise, takewhile
 from peermean.errors import InvalidInputError
 from peermean.files.costs.alignment import NOTE_COLUMN, describe_misaligned_row
 from peermean.files.costs.lanes import LaneMatcher
+from peermean.files.costs.vocabulary import PIVOT_CAPTION, classify_value
 from peermean.files.readers.cells import Cell, Grid, HiddenCells, Number, Row, normalize_column_name
 from peermean.files.readers.headers import MAX_HEADER_ROW
 from peermean.files.readers.numbers import has_currency, is_number, is_placeholder
@@ -113,6 +114,11 @@ def unpivot_matrix(grid: Grid, lanes: LaneMatcher, has_costs: bool) -> Grid | No
                 f"row {row_number}: the matrix has {quantity[0]!r} in its title or sheet name, so it may not "
                 "hold costs; remove that word, or set sheet"
             )
+        if not has_costs and (caption := next(filter(_is_other_aggregate, titles), None)):
+            raise InvalidInputError(
+                f"row {row_number}: the matrix has {caption[:80]!r}, which may not be the cost of one load; "
+                "summarize the costs by their average, or set value_meaning to 'cost=count' if it is"
+            )
         next_label = "".join(next_texts[label_index : label_index + 1])
         has_heading = not any(next_texts[label_index + 1 :] + next_texts[:label_index]) and not any(
             lanes.find_lanes([next_label, name]) for name in columns
@@ -139,6 +145,12 @@ def unpivot_matrix(grid: Grid, lanes: LaneMatcher, has_costs: bool) -> Grid | No
             )
         return Grid(matrix.read_rows, matrix.read_rows, matrix.find_hidden_cells, grid.title)
     return None
+
+
+def _is_other_aggregate(title: str) -> bool:
+    """Whether `title` names a pivot table's values, and they are no means of whole costs."""
+    match = PIVOT_CAPTION.fullmatch(normalize_column_name(title))
+    return bool(match and (not match["mean"] or classify_value(match["field"], "type") == "surcharge"))
 
 
 def _parse_row_axis(text: str) -> bool | None:

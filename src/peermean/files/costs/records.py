@@ -117,6 +117,7 @@ class RecordReader:
             check_quoting(self._table, row_number, cells, self._lanes)
             texts = [str(cell).strip() for cell in cells]
             if any(texts) and row_number > self._table.header.row_number:
+                self._findings.last_row_number = row_number
                 counts["row_count" if self._read_row(row_number, cells, texts) else "filtered_row_count"] += 1
         for row_number, cells, is_sum in self._headings.list_group_rows():
             if is_sum or row_number in self._grand_total_rows:
@@ -231,6 +232,7 @@ class RecordReader:
 
     def _read_caption(self, row_number: int, texts: list[str], is_total: bool) -> None:
         """Account for the texts of a row without a catalog lane."""
+        self._findings.last_caption_row_number = row_number
         self.captions.check_row(row_number, texts, not self.named_lanes and not is_total)
         if is_total:
             self._headings.add_total_row(texts)

@@ -42,6 +42,9 @@ class ParsedFile:
     options_to_save: SavedOptions | None = None
     date_counts: dict[date, int] = field(default_factory=dict)
     """The number of rows that match the value filters for each date in `date_column`, in the range or not."""
+    trailing_row_count: int = 0
+    """The number of rows below the last one with a selected cost."""
+    has_footer: bool = False
 
 
 def parse_plain_file(
@@ -85,6 +88,7 @@ def parse_file(
     records, filter_values = _read_records(file, spec, options, separator, findings)
     if options.total_rows == "skip":
         remove_subtotals(records, spec, findings)
+    last_cost_row_number = max((rows[-1].row_number for rows in records.values() if rows), default=0)
     _reject_hidden_records(records, findings)
     if spec.needs_curves:
         _reject_void_points(records, findings)
@@ -104,7 +108,9 @@ def parse_file(
         saved.check_selection(applied_options, spec.period, selection)
     report = msgspec.structs.replace(findings.build_report(), saved_options=applied_options)
     to_save = create_saved_options(options, file.column_names, spec.period, selection)
-    return ParsedFile(submission, report, to_save, dict(findings.date_counts))
+    trailing_row_count = findings.last_row_number - last_cost_row_number
+    has_footer = findings.last_caption_row_number == findings.last_row_number
+    return ParsedFile(submission, report, to_save, dict(findings.date_counts), trailing_row_count, has_footer)
 
 
 def parse_file_for_encoded_spec(

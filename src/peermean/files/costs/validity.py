@@ -10,7 +10,8 @@ from peermean.files.costs.label_columns import split_column_name
 from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Record
-from peermean.files.readers.dates import parse_possible_dates
+from peermean.files.readers.dates import parse_month, parse_possible_dates
+from peermean.files.readers.numbers import is_placeholder
 from peermean.files.readers.tables import Table
 from peermean.statistics.periods import parse_period
 
@@ -24,11 +25,19 @@ _VALIDITY_COLUMN = re.compile(
 _RANGE_SEPARATOR = re.compile(" (?:-|\u2013|to|thru|through) ")
 
 
+def _parse_limit(text: str, is_end: bool) -> list[date]:
+    """Return the possible days. A month, quarter or year stands for its first or its last."""
+    month = parse_month(text)
+    period = parse_period(f"{month:%Y-%m}" if month else text)
+    return parse_possible_dates(text) or ([period[is_end]] if period else [])
+
+
 class ValidityChecker:
     """Checks the columns such as `Effective` and `Expires` that no option selects by or dismisses."""
 
     def __init__(self, table: Table, options: ReadOptions, meanings: ValueMeanings, period: str) -> None:
         self._table, self._options, self._period = table, options, parse_period(period)
+        self._meanings = meanings
         matches = {
             index: _VALIDITY_COLUMN.fullmatch(split_column_name(table, index))
             for index in range(len(table.names) if self._period else 0)
@@ -52,12 +61,21 @@ class ValidityChecker:
             name, is_end = self._table.names[index], index in self._end_indexes
             earlier_starts: dict[int, int] = defaultdict(int)
             for (text, lane_index), row_number in rows.items():
-                # A ZIP code under `To`, or a mileage under `End`, also reads as a day number.
-                last_text = _RANGE_SEPARATOR.split(text[:80])[-1]
-                if (text.isdigit() and len(name) <= len("start")) or not (
-                    dates := parse_possible_dates(last_text)
-                ):
+                # `To` may have a town, and a ZIP code there or a mileage under `End` reads as a day number.
+                is_vague = len(name) <= len("start")
+                is_declared = self._meanings.find_column_meaning(name, text)
+                if not text or is_placeholder(text) or (is_vague and text.isdigit()) or is_declared:
                     continue
+                if not (dates := _parse_limit(_RANGE_SEPARATOR.split(text[:80])[-1], is_end)):
+                    if is_vague:
+                        continue
+                    findings.add_error(
+                        f"row {row_number}: {text[:40]!r} in column {name!r} is no known form of a date, so "
+                        "the rate may not apply in the session's period; write a date, or set value_meaning "
+                        f"to {f'{name}:{text[:40]}=count'!r} or {f'{name}:{text[:40]}=skip'!r}, or to "
+                        f"{f'{name}:*=count'!r} if the column does not affect costs"
+                    )
+                    break
                 earlier_starts[lane_index] += max(dates) <= first_date and not self._end_indexes
                 is_replaced = earlier_starts[lane_index] > 1 and self._options.averages_rows
                 if (max(dates) < first_date if is_end else min(dates) > last_date) or is_replaced:

@@ -37,6 +37,11 @@ SCALE_WORD = re.compile(
     r"|(?<![0-9,.])000(?:'?s)?\b|\bx ?1[,.]?000\b|\b[kt] ?(?:usd|cad|eur)\b|\bk ?[$€£]|[$€£] ?k\b|¢|^\(?k\)?$"
 )
 """It states that amounts are not in whole units of their currency."""
+PIVOT_CAPTION = re.compile(
+    r"(?:(?P<mean>average|mittelwert|moyenne|promedio)|sum|summe|somme|suma|count|min|max|product|stdd?evp?|varp?)"
+    r" (?:of|von|de) (?P<field>.+)"
+)
+"""A spreadsheet's name for the values of a pivot table. Their default is the sum over all loads."""
 TRUE_VALUES = frozenset(("1", "x", "y", "yes", "true", "ja", "wahr", "oui", "sí", "si", "tak"))
 FALSE_VALUES = frozenset(("0", "0.0", "n", "no", "false", "nein", "nee", "falsch", "non", "nie"))
 VOID_COLUMN = re.compile(

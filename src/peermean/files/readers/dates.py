@@ -42,6 +42,14 @@ def parse_possible_dates(text: str) -> list[date]:
     return list(_parse_readings(text[:64]).values())
 
 
+def parse_month(text: str) -> date | None:
+    """Return the first day of a month such as `Jun-26`, `June 2026`, `06/2026` or `2026-06`."""
+    if re.fullmatch(r"[0-9]{4}[-/.][0-9]{1,2}", text):
+        return _parse_readings(f"{text}-1").get("dmy")
+    is_month = re.fullmatch(r"[a-z]{3,9}[-/. ]+[0-9]{2,4}|[0-9]{1,2}[-/.][0-9]{4}", text.lower())
+    return _parse_readings(f"1 {text}").get("dmy") if is_month else None
+
+
 def is_same_date(cell: DateText, text: str) -> bool:
     return date.fromisoformat(cell[:10]) in parse_possible_dates(text)
 

@@ -42,7 +42,7 @@ from peermean.files.readers.cells import (
     StruckText,
     normalize_text,
 )
-from peermean.files.readers.currencies import find_currency_code
+from peermean.files.readers.currencies import SHARED_SIGNS, find_currency_code, find_stated_currencies
 from peermean.files.readers.formulas import is_result_stale
 from peermean.files.readers.workbooks import (
     check_workbook_limits,
@@ -169,7 +169,11 @@ def parse_number_format(code: str, has_strikethrough: bool = False) -> NumberFor
     marks = [
         _CODES_BY_SIGN_AND_LOCALE.get((mark.lower().rstrip(". "), locale.lower().lstrip("0")), mark)
         for mark, locale in _LOCALE_CURRENCY.findall(code)
-    ] or list(filter(find_currency_code, literals))
+    ]
+    marks += filter(find_currency_code, literals)
+    # A sign such as `$` fits several currencies, and another mark may say which.
+    specific_marks = [mark for mark in marks if mark.casefold().strip(". ") not in SHARED_SIGNS]
+    marks = specific_marks or sorted(find_stated_currencies(displayed_code)) or marks
     digits = re.search(r"[0#?][0#?,]*(?:\.([0#?]*))?", pattern)
     return NumberFormat(
         currency=marks[0].strip() if marks else None,

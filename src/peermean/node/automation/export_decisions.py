@@ -26,7 +26,8 @@ class ExportSummary(msgspec.Struct, frozen=True):
 
     `input_digest` covers all approved lanes, so that no decision depends on those the organizer has kept.
     `row_count` covers the selected rows, of which `opening_row_count` have the earliest date, `opening_date`.
-    `last_date` is that of the whole file. Without `date_column`, both dates are `date.min`.
+    `last_date` is that of the whole file. Without `date_column`, both dates are `date.min`. `tail` ends
+    with the last selected cost, because a footer or another period's row below it may change in every export.
     """
 
     file_digest: bytes
@@ -36,6 +37,7 @@ class ExportSummary(msgspec.Struct, frozen=True):
     opening_date: date = date.min
     opening_row_count: int = 0
     last_date: date = date.min
+    footer: TailLine | None = None
 
 
 class SubmittedExport(msgspec.Struct, frozen=True):
@@ -58,10 +60,11 @@ def summarize_export(file: ExportFile, parsed: ParsedFile, first_selected_date: 
         file_digest=file.digest,
         input_digest=compute_digest("standing input", parsed.submission.to_bytes()),
         row_count=parsed.report.row_count,
-        tail=file.list_tail_lines(),
+        tail=file.list_tail_lines(parsed.trailing_row_count),
         opening_date=opening_date,
         opening_row_count=date_counts.get(opening_date, 0),
         last_date=max(date_counts, default=date.min),
+        footer=next(reversed(file.list_tail_lines()), None) if parsed.has_footer else None,
     )
 
 
@@ -116,6 +119,11 @@ def may_be_truncated(earlier: ExportSummary, summary: ExportSummary, file: Expor
         return False
     if file.ends_inside_line(earlier.tail):
         return True
-    last_line = earlier.tail[-1]
+    if earlier.footer and not summary.footer and file.lacks_line(earlier.footer):
+        return True
+    *other_lines, last_line = earlier.tail
+    has_grown = summary.last_date > earlier.last_date and summary.row_count >= earlier.row_count
+    if has_grown and any(b"\n" + line.text in file.data for line in other_lines):
+        return False  # It reaches the earlier end and has later days, so a missing last row was deleted.
     has_other_end = any(line.text != last_line.text for line in summary.tail[-1:])
     return file.lacks_line(last_line) or (has_other_end and summary.row_count < earlier.row_count)

@@ -29,6 +29,7 @@ TRANSFER_BLOCK_BYTES = 4096
 TAIL_LINE_COUNT = 4
 """The number of first and of final lines by which an export is recognized."""
 _FIRST_FIELD = re.compile(rb"[^,;\t|]*[,;\t|]?")
+_EMPTY_ROW_BYTES = b" \r\n\0,;\t|"
 _NETWORK_FILE_SYSTEMS = rb"nfs|cifs|smb"
 
 
@@ -83,9 +84,16 @@ class ExportFile:
             and not any(b"\n" + key in self.data for key in earlier.final_keys)
         )
 
-    def list_tail_lines(self) -> list[TailLine]:
-        """Return the final lines, without the file's first."""
-        lines = [] if is_workbook(self.data) else self.data.rstrip().rsplit(b"\n", TAIL_LINE_COUNT)[1:]
+    def list_tail_lines(self, omitted_row_count: int = 0) -> list[TailLine]:
+        """Return the final lines above the last `omitted_row_count` rows, without the file's first."""
+        if is_workbook(self.data):
+            return []
+        data = (
+            self.data.rstrip(_EMPTY_ROW_BYTES).rsplit(b"\n", omitted_row_count)[0]
+            if omitted_row_count
+            else self.data
+        )
+        lines = data.rstrip().rsplit(b"\n", TAIL_LINE_COUNT)[1:]
         return [TailLine(line.rstrip(), self._count_key(line)) for line in lines if line.strip(b"\r\0")]
 
     def lacks_line(self, line: TailLine) -> bool:

@@ -288,18 +288,26 @@ class StandingSubmitter:
         for row in sorted(self._sessions.find_rows(SessionFilter(normalized_name=name))):
             other_export = self._exports.read_export(other_id := row.id.hex())
             submission = self._read_input(other_id)
-            is_automatic = other_export is not None and not other_export.is_overridden
-            if (
-                submission is not None
-                and submission.present.any()
-                and not (is_automatic and self._has_export(other_id, other_export))
-            ):
+            if other_export is not None and other_export.is_overridden:
+                is_manual = True
+            elif submission is None:  # A session that ends during a request keeps none of the owner's inputs.
+                is_manual = other_export is None and self._has_unknown_request(other_id)
+            else:
+                is_manual = bool(submission.present.any()) and not self._has_export(other_id, other_export)
+            if is_manual:
                 raise ConflictError(
                     f"your input to session {other_id}, which has the same topic and period, is not known to "
                     "come from the file; submit to this session yourself to be counted"
                 )
             export = other_export or export
         return export
+
+    def _has_unknown_request(self, session_id: str) -> bool:
+        with contextlib.suppress(NotFoundError):  # A fetched result has no request.
+            return not (
+                self._sessions.accepts_automatic_input(session_id) or self._sessions.is_withdrawn(session_id)
+            )
+        return False
 
     def _check_export(self, follower: _Follower, earlier: SubmittedExport | None, file: ExportFile) -> None:
         """Raise InvalidInputError if the period or the end of `file` is in doubt. It reads no row."""
