@@ -7,7 +7,7 @@ ASYMMETRIC_SESSION = {
     "topic": "dry-van",
     "period": "2027-01",
     "max_volume": 100,
-    "objective": {"type": "quadratic", "below_cost_penalty": 3},
+    "objective": {"type": "quadratic", "below_cost_penalty": 2},
     "lanes": LANES,
 }
 COUPLED_SESSION = {

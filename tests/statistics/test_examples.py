@@ -8,8 +8,6 @@ from pathlib import Path
 import pytest
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples"
-# Each run draws new noise, which withholds a price of `quadratic_prices` in about 0.4% of the runs.
-MAX_RUN_COUNT = 3
 # The figure after each label, and its relative tolerance: four standard deviations of the noise.
 EXPECTED_FIGURES = {
     "means": {
@@ -24,7 +22,7 @@ EXPECTED_FIGURES = {
     },
     "quadratic_prices": {
         "CHI-ATL: mean": (1875, 0.1),
-        r"CHI-ATL: mean [\d.]+, price": (1956.25, 0.1),
+        r"CHI-ATL: mean [\d.]+, price": (1926.47, 0.1),
         "CHI-ATL: coupled price": (2341.25, 0.05),
         "premium: coupled price": (682.5, 0.25),
     },
@@ -35,9 +33,6 @@ EXPECTED_FIGURES = {
 
 @pytest.mark.parametrize("name", EXPECTED_FIGURES)
 def test_example_prints_its_statistics(name):
-    for _ in range(MAX_RUN_COUNT):
-        output = subprocess.check_output([sys.executable, EXAMPLE_DIRECTORY / f"{name}.py"], text=True)
-        if "withheld as unstable_price" not in output:
-            break
+    output = subprocess.check_output([sys.executable, EXAMPLE_DIRECTORY / f"{name}.py"], text=True)
     for label, (expected, tolerance) in EXPECTED_FIGURES[name].items():
         assert float(re.search(rf"{label} ([\d.]+)", output)[1]) == pytest.approx(expected, rel=tolerance)
