@@ -113,6 +113,22 @@ The check first doubled the work per result on 2,000 linked lanes, from 0.46 to 
 An unopened lane has no cost. Withholding every price under a dropped row would leave a budget with one unserved lane without prices for good, although no member decides that.
 So they are withheld only if the lane is within two members of the threshold. Two members then cannot get from published prices with the row to published ones without it.
 
+## Linked quadratic prices
+
+The table below rejected a check of weighted means, because it hits the light lanes of ordinary budgets. But those lanes do exceed the bound: a budget passes on dollars, in inverse proportion to a lane's volume.
+The target says to withhold them, so they now get [the same check](bugs/linked-prices-steered.md). The budgets cut by 10%, and the market has 660 lanes with 10 to 30 carriers.
+
+| Limit, in bounds | Weighted prices withheld, first; second period: pairs | Groups of 10 | One budget | Unweighted, one budget | Searched weighted prices over a ratio of 2; largest |
+|---|---|---|---|---|---|
+| **1** | 13%; 8% | 37%; 28% | 42%; 31% | 38%; 21% | Up to 1.2%; 4.4 |
+| 1.33 | 7%; 4% | 23%; 17% | 26%; 19% | 22%; 10% | 2.6%; 6.4 |
+| 2 | 2%; 1% | 10%; 7% | 13%; 9% | 7%; 2% | 9.7%; 7.2 |
+| None | 0 | 0 | 0 | 0 | 19%; 43 |
+
+With a grid's `weighted_mean_influence` as the lane's shift, 76% of the first prices were withheld, because that bound is loose.
+Checking a thin lane while it is still open would be exact, but would withhold the accurate prices and publish those with the substitute.
+The check follows a shift through one row only. A lane that it withholds can pass the shift on to a second row.
+
 ## What remains
 
 | Case | Why | Share of the searched lanes; largest ratio |
@@ -120,8 +136,7 @@ So they are withheld only if the lane is within two members of the threshold. Tw
 | Close costs on a band | The band opens one sum. Nineteen costs at the center and a claim at the edge give the same sum as twenty costs slightly above the center, so no reading separates them | 7% to 10%; about 5 at the 99th percentile |
 | A folded grid with an honest pair that cancels | Each other member weighs more. Withholding every such lane would let one liar withhold thin lanes | Up to 1%; 3.5 |
 | Prices of close costs | One cap moves parabolas by 40% over the count, whatever their range. A first period's weights add about as much | Up to 20%; 3.5 if the range counts as at least a band's half-width |
-| A weighted mean's price under a binding row | The row passes on the shift of a lane with a wider range or more volume. Withholding by the lane's own range would hit the light lanes of ordinary budgets | 8% to 21%; 18 |
-| A fixed substitute | A member that closes a lane replaces its price by the last or default one, and the row passes on the difference | Not searched |
+| A mean's price under a binding row | The check is an estimate. Before it, withholding was rejected because it hits the light lanes of ordinary budgets | Up to 1.5%; 7.3 |
 
 These shares are of a mixture of markets. A review found the first case on 55% to 90% of the lanes with a spread of 4%, and the second on 3% to 7% of thin lanes.
 

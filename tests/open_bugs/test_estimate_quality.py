@@ -7,11 +7,10 @@ import numpy as np
 from peermean.frozen.version5.plan import Version5Plan
 from peermean.testing import topic as topics
 from peermean.testing.topic import Topic
-from tests.open_bugs.support import parametrize_trigger
 from tests.open_bugs.test_statistics import expect_failure
 from tests.statistics.curve_markets import list_liars
 from tests.statistics.markets import compute_errors, generate_table
-from tests.statistics.pooling import compute_coverage, create_topics, get_columns, run_sessions
+from tests.statistics.pooling import create_topics, get_columns, run_sessions
 from tests.statistics.price_markets import create_market
 from tests.statistics.steering import search_shifts
 from tests.statistics.support import create_spec, create_submissions
@@ -53,15 +52,6 @@ def test_mean_after_a_move_loses_at_most_a_fifth_of_its_accuracy(monkeypatch):
     assert compare_errors(monkeypatch, spec, periods, moved.compute_statistic()) <= 1.2
 
 
-@expect_failure("an omitted member of a distant group shifts the mean by more than the margin allows")
-def test_margin_covers_the_first_mean_of_a_split_market():
-    costs = generate_costs(8)
-    costs *= np.where(np.random.default_rng(1).random(costs.shape) < 0.35, 4, 1)
-    costs = np.minimum(costs, SPEC.maximums)
-    sessions = run_sessions(create_topics(8), SPEC, create_submissions(costs))
-    assert compute_coverage(sessions, costs.mean(axis=0) / 100) >= 0.93
-
-
 @expect_failure("a liar can move the root to a gap between corners, where it is unstable")
 def test_one_liar_gets_few_further_prices_withheld():
     market, topic = create_market("linear 3", 401, lane_count=200), Topic()
@@ -86,15 +76,3 @@ def test_bounds_for_two_liars_are_narrow_in_a_wide_range():
 def test_shift_of_a_first_weighted_figure_is_at_most_twice_the_range_over_the_count():
     results = search_shifts("weighted price", "wide", 500, False, seed=100)
     assert max(np.nanmax(item.compute_ratios()) for item in results) <= 2
-
-
-@parametrize_trigger("period_count", 2, 1, "on a grid, the trim also changes costs within the reported band")
-def test_mean_without_limited_members_is_that_of_the_contributions(period_count):
-    topic, submissions = Topic(), create_submissions(generate_costs(8))
-    *_, session = (topic.run_session(SPEC, submissions) for _ in range(period_count))
-    contributions = session.list_contributions()
-    costs, counts = (
-        np.array([getattr(item, name) for item in contributions]) for name in ("costs", "counts")
-    )
-    errors = compute_errors(session.get_column("mean"), np.mean(costs, axis=0, where=counts > 0) / SPEC.scale)
-    assert np.max(errors[session.get_column("outside_count") == 0]) < 0.1

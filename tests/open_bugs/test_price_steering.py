@@ -3,27 +3,13 @@
 import numpy as np
 import pytest
 
-from peermean.errors import InvalidInputError
-from peermean.statistics.profit.fleet import Fleet, FleetLane
 from peermean.statistics.spec import Objective
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.fleet_market import FleetMarket
 from peermean.testing.profit_passes import run_passes
-from peermean.testing.topic import Topic
-from tests.open_bugs.support import describe_error, expect_failure, parametrize_trigger
+from tests.open_bugs.support import parametrize_trigger
 from tests.protocol.engine.test_admission import MEMBERS, announce_series, run_session
 from tests.statistics import test_light_threshold as light
-from tests.statistics.support import create_submissions
-from tests.statistics.test_profit import SPEC
-from tests.statistics.test_substitute_prices import BUDGET, create_inputs, create_price_spec, list_substitutes
-
-
-@parametrize_trigger("penalty", 1, 10, "the substitute is the topic's last price, under whatever objective")
-def test_penalty_of_another_session_does_not_set_a_substitute(penalty):
-    topic, costs = Topic(), np.outer(np.linspace(120_000, 240_000, 12), np.ones(2))
-    topic.run_session(create_price_spec(Objective("quadratic", penalty)), create_submissions(costs))
-    session = topic.run_session(create_price_spec(BUDGET), create_inputs(2, served_count=1))
-    assert list_substitutes(session)["L1"] == pytest.approx(costs.mean() / 100, rel=0.1)
 
 
 @parametrize_trigger(
@@ -46,12 +32,6 @@ def test_two_liars_cost_a_profit_session_under_5_percent(liar_count):
     spec, fleets = market.create_spec("1", Objective("profit")), list(map(market.create_fleet, range(16)))
     search = run_passes(spec, fleets, 211, [np.ones(2000)] * liar_count)
     assert market.compute_lost_share(search.compute_prices(), market.solve_centrally()) < 0.05
-
-
-@expect_failure("only the function's gradient at one point is evaluated")
-def test_concave_cost_function_is_rejected():
-    fleet = Fleet([FleetLane("A-B", 1500, 40, 2200, 3)])
-    assert describe_error(InvalidInputError, fleet.create_submission, SPEC, lambda loads: -10 * loads[0] ** 2)
 
 
 @parametrize_trigger("early_members", [], [5], "the first submission fixes a session's history")

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from peermean.statistics.price_table import cost
-from peermean.statistics.protected import opening
+from peermean.statistics.protected import opening, quadratic_cost
 
 
 @pytest.fixture
@@ -12,3 +12,4 @@ def publish_unstable_prices(monkeypatch):
         opening, "estimate_price_shifts", lambda table: cost.PriceShifts(*np.zeros((2, 2, len(table.prices))))
     )
     monkeypatch.setattr(cost, "find_unstable_solutions", lambda tables, *_: np.zeros_like(tables.caps, bool))
+    monkeypatch.setattr(quadratic_cost, "find_unstable_means", lambda *_: False)

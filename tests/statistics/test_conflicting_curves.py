@@ -133,13 +133,13 @@ def test_lane_without_a_price_enters_a_constraint_with_its_own_cost():
         assert read_protections(session).substitute_prices["L0"] + second.price == pytest.approx(2600)
 
 
-@pytest.mark.parametrize("factor", [0.24, 2.9])
-def test_majority_with_minimizers_near_an_end_of_the_range_keeps_its_price(factor):
+@pytest.mark.parametrize(("factor", "outside_count"), [(0.24, 0), (2.8, 0), (2.9, 1)])
+def test_majority_with_minimizers_near_an_end_of_the_range_keeps_its_price(factor, outside_count):
     """A majority whose median is beyond the range has no minimum in it, so that lane may be withheld."""
     market = ([factor], [-1, 1]), SYMMETRIC, 7
     medians = factor * np.median(COSTS[np.arange(len(COSTS)) % 10 < 7], axis=0)
     inside_lanes = np.flatnonzero((medians > 400) & (medians < 6000))
-    assert len(inside_lanes) >= LANE_COUNT - 2
+    assert len(inside_lanes) == LANE_COUNT - outside_count
     for session in run_sessions(create_submissions(market)):
         prices, lanes = session.get_column("price"), msgspec.to_builtins(session.lanes)
         assert "conflicting_curves" not in [lanes[index]["withheld_reason"] for index in inside_lanes]

@@ -11,6 +11,7 @@ from peermean.testing.levels import is_publishable
 from peermean.testing.topic import Topic
 from tests.statistics.liars import claim_maximum
 from tests.statistics.pooling import create_topics, get_columns, run_sessions
+from tests.statistics.steering import search_shifts
 from tests.statistics.support import create_spec, create_submissions
 
 MEMBER_COUNT, LANE_COUNT = 950, 2000
@@ -43,3 +44,24 @@ def test_margin_covers_a_minority_that_cancels(member_count, minority_count, maj
     sessions = run_sessions(create_topics(4), spec, create_submissions(costs))
     errors = np.abs(get_columns(sessions, "mean") - costs.mean(axis=0) / 100)
     assert np.mean(errors <= get_columns(sessions, "margin")) >= 0.93
+
+
+def search_weighted_ratios(seed):
+    results = search_shifts("weighted price", "narrow", 1500, False, seed)
+    return np.concatenate([item.compute_adjusted_ratios("weighted price") for item in results])
+
+
+@pytest.mark.parametrize("seed", range(100, 103))
+def test_members_that_cancel_give_no_member_a_jump_in_a_weighted_price(seed):
+    assert np.nanmax(search_weighted_ratios(seed)) <= 4
+
+
+def test_one_member_does_not_choose_between_two_thin_groups_if_a_pair_cancels():
+    spec = create_spec([(500, 6000)] * 501, mode="protected", statistics=("weighted_mean",), max_volume=100)
+    costs = np.tile([[160_000], [160_000], [188_000], [600_000], [600_000], [600_000]], 501)
+    submissions = create_submissions(costs, np.full(costs.shape, 20))
+    honest, attacked = (
+        Topic().run_session(spec, submissions, liars).get_column("weighted_mean")
+        for liars in ([], [claim_maximum])
+    )
+    assert np.mean(np.abs(attacked - honest) > 2 * 4400 / 6) <= 0.02

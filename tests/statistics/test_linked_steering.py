@@ -4,11 +4,11 @@ import msgspec
 import numpy as np
 import pytest
 
-from peermean.statistics.spec import Constraint, Objective
+from peermean.statistics.spec import Constraint, Coupling, Objective
 from peermean.testing.topic import Topic
 from tests.statistics.curve_markets import CurveLiar, CurveMarket, generate_market, list_liars
 from tests.statistics.liars import claim_maximum
-from tests.statistics.steering import search_shifts
+from tests.statistics.steering import create_budgets, search_shifts
 from tests.statistics.support import create_spec, create_submissions
 from tests.statistics.test_distant_corners import FLOOR, SYMMETRIC, create_curve_spec
 from tests.statistics.test_distant_corners import create_submissions as create_curves
@@ -71,12 +71,11 @@ def test_two_members_that_withhold_the_mean_of_a_folded_lane_do_not_drop_its_bud
     assert read_entered_prices(session).mean() == pytest.approx(1200)
 
 
-def run_with_thin_lane(carrier_count, mean_price, default_price=None):
+def run_with_thin_lane(carrier_count, mean_price, default_price=None, other_constraints=(), penalty=1):
     """L0 to L2 share a budget, and L3 and L4 another. Only `carrier_count` members serve L0."""
-    constraints = *create_budget(3, mean_price), Constraint({"L3": 1, "L4": 1}, max=3000)
-    spec = create_spec(
-        [(400, 6000)] * 5, mode="protected", objective=Objective("quadratic", constraints=constraints)
-    )
+    constraints = *create_budget(3, mean_price), Constraint({"L3": 1, "L4": 1}, max=3000), *other_constraints
+    objective = Objective("quadratic", penalty, constraints=constraints)
+    spec = create_spec([(400, 6000)] * 5, mode="protected", objective=objective)
     lanes = [msgspec.structs.replace(spec.lanes[0], default_price=default_price), *spec.lanes[1:]]
     present = np.ones((20, 5), bool)
     present[carrier_count:, 0] = False
@@ -99,7 +98,7 @@ def test_prices_are_withheld_if_two_absent_members_can_have_dropped_their_budget
 
 @pytest.mark.parametrize(
     ("arguments", "expected_price"),
-    [((2, 1600), 2000), ((4, 4000), 2000), ((4, 1600, 1600), 1600)],
+    [((2, 1600), 2000), ((4, 4000), 2000), ((2, 1600, 1600), 1600)],
     ids=["two members cannot open the lane", "the budget cannot bind", "a substitute applies"],
 )
 def test_prices_are_published_if_no_member_decides_whether_a_budget_binds(arguments, expected_price):
@@ -136,3 +135,52 @@ def test_most_prices_of_parabolas_are_published_under_a_budget(factor):
     spec = create_curve_spec(60, constraints=create_budget(60, factor * market.compute_prices().mean() / 100))
     sessions = [Topic(seed=seed).run_session(spec, market.create_submissions()) for seed in range(4)]
     assert np.isnan([session.get_column("price") for session in sessions]).mean() < 0.3
+
+
+@pytest.mark.parametrize("penalty", [1, 2])
+@pytest.mark.parametrize("default_price", [500, 1600], ids=["slack budget", "binding budget"])
+@pytest.mark.parametrize("carrier_count", [3, 4])
+def test_prices_are_withheld_if_absent_members_can_have_put_a_substitute_in_their_budget(
+    carrier_count, default_price, penalty
+):
+    assert run_with_thin_lane(5, 1600, default_price, penalty=penalty).lanes[1].price is not None
+    session = run_with_thin_lane(carrier_count, 1600, default_price, penalty=penalty)
+    assert list_reasons(session) == ["too_few_contributors", "unstable_price", "unstable_price", None, None]
+
+
+def test_constraint_on_a_thin_lane_keeps_the_prices_of_its_budget():
+    session = run_with_thin_lane(4, 1600, 1600, [Constraint({"L0": 1}, 1580, 1620)])
+    assert session.get_column("price")[1:3] == pytest.approx([1600] * 2, rel=0.05)
+
+
+@pytest.mark.parametrize("lane_count", [500, 600])
+def test_bound_holds_if_a_linked_lane_is_withheld_as_coarse_grid(lane_count):
+    """Pairs of lanes share a budget. The first of each has two groups, half of a folded grid apart."""
+    costs = np.rint(190_000 * np.random.default_rng(0).lognormal(0, 0.1, (20, lane_count)))
+    present = np.ones(costs.shape, bool)
+    costs[:5, ::2], costs[5:, ::2], present[9:, ::2] = 50_000, 222_000, False
+    objective = Objective("quadratic", constraints=create_budgets(np.full(lane_count, 1500), 2, 1))
+    spec = create_spec([(500, 6000)] * lane_count, mode="protected", objective=objective)
+    honest, attacked = (
+        Topic().run_session(spec, create_submissions(costs, present=present), liars).get_column("price")[1::2]
+        for liars in ([], [claim_maximum])
+    )
+    bounds = 2 * np.ptp(costs, axis=0) / present.sum(axis=0) / spec.scale
+    assert not np.any(np.abs(attacked - honest) > bounds[::2] + bounds[1::2])
+
+
+@pytest.mark.parametrize("has_history", [False, True])
+@pytest.mark.parametrize("budget", [(2, 0.9), (10, 0.8)])
+def test_budget_rarely_passes_more_than_the_bound_on_to_a_weighted_price(budget, has_history):
+    results = search_shifts("weighted price", "wide", 100, has_history, 100, claim_count=4, budget=budget)
+    ratios = np.concatenate([item.compute_adjusted_ratios("weighted price") for item in results])
+    assert np.mean(~np.isnan(ratios)) > 0.4
+    assert np.mean(ratios[~np.isnan(ratios)] > 2) < 0.03
+    assert np.nanmax(ratios) <= 4
+
+
+def test_coupled_difference_may_move_with_its_terms():
+    objective = Objective("quadratic", couplings=(Coupling("L2", {"L0": 1, "L1": -1}),))
+    spec = create_spec([(400, 6000), (400, 6000), (0, 2000)], mode="protected", objective=objective)
+    submissions = create_submissions(np.outer(np.linspace(0.8, 1.2, 12), [220_000, 200_000, 20_000]))
+    assert list_reasons(Topic().run_session(spec, submissions)) == [None] * 3

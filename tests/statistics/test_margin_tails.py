@@ -69,3 +69,18 @@ def test_margin_of_a_folded_band_covers_outliers_opposite_to_a_move(last_center,
         session = topic.run_session(spec, create_submissions(costs))
     errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
     assert np.mean(errors <= session.get_column("margin")) >= 0.93
+
+
+@pytest.mark.parametrize("member_count", [6, 8, 12, 20, 40])
+@pytest.mark.parametrize("distant_share", [0.15, 0.35, 0.6])
+def test_margin_covers_the_first_mean_of_a_split_market(member_count, distant_share):
+    spec, generator = create_spec([(400, 12_000)] * 400, mode="protected"), np.random.default_rng(0)
+    costs = np.rint(
+        generator.uniform(130_000, 240_000, 400) * generator.lognormal(0, 0.18, (member_count, 400))
+    )
+    costs *= np.where(np.random.default_rng(1).random(costs.shape) < distant_share, 4, 1)
+    costs = np.minimum(costs, spec.maximums)
+    sessions = run_sessions(create_topics(8), spec, create_submissions(costs))
+    errors = np.abs(get_columns(sessions, "mean") - costs.mean(axis=0) / 100)
+    assert np.isnan(errors).mean() < 0.03
+    assert np.mean((errors <= get_columns(sessions, "margin"))[~np.isnan(errors)]) >= 0.93

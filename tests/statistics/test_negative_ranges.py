@@ -45,20 +45,7 @@ def test_accuracy_and_the_shift_by_a_liar_follow_the_costs_and_not_the_range(bou
             assert np.median(np.abs(shifts)) < 0.03 * 500
 
 
-WITHHELD_PRICES = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Around 0, the second period's lanes count as flat, so one liar gets 2 of 60 prices withheld",
-)
-
-
-@pytest.mark.parametrize(
-    ("bounds", "center"),
-    [
-        pytest.param(bounds, center, marks=WITHHELD_PRICES if center == 0 else ())
-        for bounds, center in MARKETS
-    ],
-)
+@pytest.mark.parametrize(("bounds", "center"), MARKETS)
 @pytest.mark.usefixtures("publish_unstable_prices")
 def test_figures_follow_from_the_contributions_and_move_by_at_most_their_influence(bounds, center):
     fields = {"statistics": ("quartiles",), "objective": Objective("quadratic", 3)}

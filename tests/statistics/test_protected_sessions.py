@@ -334,8 +334,8 @@ def test_the_owner_sees_which_values_are_limited():
 @pytest.mark.parametrize(
     ("lane_count", "fields", "expected"),
     [
-        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "1bf90b5587cc7b61"),
-        (600, {"objective": Objective("quadratic")}, "3aa8cc684ff87441"),
+        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "3639d65e317a3083"),
+        (600, {"objective": Objective("quadratic")}, "2e76dadebd099b4c"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):

@@ -1,15 +1,17 @@
 """One member moves a figure by at most twice the honest range over the count, and two by twice that."""
 
+import msgspec
 import numpy as np
 import pytest
 
+from peermean.testing.contributions import check_contributions, split_contributions
 from peermean.testing.topic import Topic
 from tests.statistics.curve_markets import CurveLiar, list_liars
 from tests.statistics.liars import Liar
 from tests.statistics.price_markets import create_market, pool_scores, score_session
 from tests.statistics.steering import RANGES, search_shifts
 from tests.statistics.support import create_spec, create_submissions
-from tests.statistics.test_distant_corners import FLOOR, create_curve_spec
+from tests.statistics.test_distant_corners import FLOOR, SYMMETRIC, create_curve_spec
 from tests.statistics.test_distant_corners import create_submissions as create_curves
 from tests.statistics.test_price_margins import create_halves, measure_steered_share
 
@@ -105,3 +107,16 @@ def test_unstable_price_keeps_its_mean_and_its_band():
     assert {lane.withheld_reason for lane in lanes} - {None} == {"unstable_price"}
     assert all(lane.mean and (lane.price is None) == bool(lane.withheld_reason) for lane in lanes)
     assert topic.create_plan(spec).layout.bands.has_band.all()
+
+
+@pytest.mark.parametrize("period_count", [1, 2])
+def test_checker_accepts_unstable_price_only_on_the_lanes_that_have_it(period_count):
+    spec, topic, submissions = create_curve_spec(), Topic(), create_curves((FLOOR, SYMMETRIC, 8))
+    *_, session = (topic.run_session(spec, submissions) for _ in range(period_count))
+    by_lane = split_contributions(session.plan.layout, session.totals, session.list_contributions())
+    lanes = msgspec.to_builtins(session.lanes)
+    assert {lane["withheld_reason"] for lane in lanes} == {None, "unstable_price"}
+    assert list(check_contributions(spec, lanes, by_lane)) == []
+    withheld_lanes = [lane | {"price": None, "withheld_reason": "unstable_price"} for lane in lanes]
+    failures = list(check_contributions(spec, withheld_lanes, by_lane))
+    assert len(failures) == sum(lane["price"] is not None for lane in lanes)

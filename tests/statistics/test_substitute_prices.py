@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from peermean.frozen.version5.plan import Version5Plan
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.protected.history_merging import merge_histories
 from peermean.statistics.spec import Constraint, Coupling, Objective
@@ -124,3 +125,34 @@ def test_cycle_among_other_couplings_leaves_no_feasible_constraint_unapplied():
     inputs = create_inputs(6, served_count=4, cost=100_000)
     prices = Topic().run_session(create_spec([RANGE] * 6, objective=objective), inputs).get_column("price")
     assert 2 * prices[:2].sum() <= 3000.01
+
+
+def run_penalty_session(penalty):
+    """Return the topic, the price of L1 and its mean cost."""
+    topic, costs = Topic(), np.outer(np.linspace(120_000, 240_000, 12), np.ones(2))
+    spec = create_price_spec(Objective("quadratic", penalty))
+    return topic, topic.run_session(spec, create_submissions(costs)).lanes[1].price, costs.mean() / 100
+
+
+@pytest.mark.parametrize("penalty", [1, 10])
+def test_penalty_of_another_session_does_not_set_a_substitute(penalty):
+    topic, _, mean = run_penalty_session(penalty)
+    session = topic.run_session(create_price_spec(BUDGET), create_inputs(2, served_count=1))
+    assert list_substitutes(session)["L1"] == pytest.approx(mean, rel=0.1)
+
+
+def test_price_remains_the_substitute_under_the_same_penalty_and_in_format_5():
+    topic, price, _ = run_penalty_session(10)
+    spec = create_price_spec(msgspec.structs.replace(BUDGET, below_cost_penalty=10))
+    for plan in (
+        topic.create_plan(spec),
+        Version5Plan(create_price_spec(BUDGET), 1000, 5, topic.history, 0.04),
+    ):
+        assert plan.layout.previous_prices[1] == pytest.approx(100 * price)
+
+
+def test_default_price_replaces_that_of_another_penalty_on_a_lane_without_a_mean():
+    topic, *_ = run_penalty_session(10)
+    lanes = LaneSpec("L0", *RANGE), LaneSpec("L1", 400, 6500, default_price=1200)
+    spec = msgspec.structs.replace(create_price_spec(BUDGET), lanes=lanes)
+    assert list_substitutes(topic.run_session(spec, create_inputs(2, served_count=1))) == {"L1": 1200}

@@ -29,6 +29,7 @@ class Plan:
 
     exact_layout_type = ExactLayout
     protected_layout_type = ProtectedLayout
+    history_type = History
 
     def __init__(
         self,
@@ -119,7 +120,7 @@ class Plan:
 
     @cached_property
     def _history(self) -> History:
-        return History(self.spec, self.encoded_history)
+        return self.history_type(self.spec, self.encoded_history)
 
     def _read_exact_bands(
         self, layout: ExactLayout, totals: PassTotals, prices: bytes, turnout: float

@@ -1,7 +1,7 @@
 """Checks a result against what the counted members contributed, without the code that decodes sums.
 
 This covers both modes, with or without noise. Of a protected layout it takes only the public knots, and
-what the weight tiers of a lane without history give, and the median and the window of a price table.
+what the weight tiers of a lane without history give, and a price table's median, window and estimated shifts.
 """
 
 from collections.abc import Iterator, Sequence
@@ -43,7 +43,7 @@ class LaneContributions:
     weight_unit: float = 1
     volume_shift: float = 0
     slope_cap: float = 1
-    table_parameters: tuple[float, float, float, bool, bool] = (1, 0, 0, False, False)
+    table_parameters: tuple[Any, ...] = ()
     """The last fields of `LaneTable`."""
 
     @property
@@ -119,13 +119,15 @@ def split_contributions(
         )
         values: list[Any] = [lane_class.min_magnitudes, units, item.sums.get_shifts("volume")]
         columns: list[Any] = list(np.broadcast_arrays(*values))
-        if (table := item.table) is not None:
+        if (table := item.table) is not None and item.price_shifts is not None:
             parameters = np.broadcast(
                 table.min_magnitudes,
                 table.median_prices,
                 table.shifts,
                 table.find_flat_lanes(),
                 table.parameters.has_midpoint_prices,
+                table.prices,
+                *item.price_shifts.estimates,
             )
             columns += [table.parameters.caps, parameters]
         for index, knots, magnitude, *values in zip(item.lanes, lane_class.knots.T, *columns, strict=True):
@@ -177,7 +179,7 @@ def check_contributions(
             expected |= {name: figures[name] / spec.scale for name in sorted(names)}
             bounds = constraints.min_prices[index], constraints.max_prices[index]
             if (table := contributions[index].table) is not None:
-                yield from _check_withholding(lane, table)
+                yield from _check_withholding(lane, table, constraints.is_linked[index])
                 if (
                     lane["price"] is not None
                     and lane["withheld_reason"] is None
@@ -201,10 +203,13 @@ def check_contributions(
                 yield "exactness", f"{name} is not {value}, that of the contributions, in {lane}"
 
 
-def _check_withholding(lane: dict[str, Any], table: LaneTable) -> Iterator[Failure]:
+def _check_withholding(lane: dict[str, Any], table: LaneTable, is_linked: bool) -> Iterator[Failure]:
+    """A linked price can also be unstable because of the other lanes."""
     reason = lane["withheld_reason"]
     if (reason is None) != (lane["price"] is not None):
         yield "exactness", f"the lane needs either a price or a withheld_reason: {lane}"
+    elif reason == "unstable_price" and not (is_linked or table.may_be_unstable()):
+        yield "exactness", f"a stable price is withheld in {lane}"
     elif not (
         table.is_outside()
         if reason == "outside_table"

@@ -41,8 +41,11 @@ def is_publishable(lane_format: LaneFormat, levels: list[int], threshold: int) -
     elif lane_format.is_folded:
         known = sorted(_cancel_pairs(levels, max_level).values())
         pair_count, rank = (count - len(known)) // 2, len(known) // 4
-        is_concentrated = len(known) >= max(7, count / 2) and known[-1 - rank] - known[rank] <= 3
+        spread = known[-1 - rank] - known[rank] if known else 0
+        is_concentrated = len(known) >= max(7, count / 2) and spread <= 3
         if 2 * pair_count > max(2, min(4, count - 7), count / 5) and not is_concentrated:
+            return False
+        if pair_count and len(known) < 7 and spread >= 6:
             return False
         outermost_count, inside_count = outermost_count + pair_count, inside_count - pair_count
     return outermost_count <= 0.6 * count or (inside_count >= threshold and outermost_count <= 14)

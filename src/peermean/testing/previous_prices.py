@@ -2,6 +2,7 @@
 
 It restates the rule of `statistics.protected.substitutes` without that code, and reads no stored history.
 No result shows the optima without constraints, so those come from the opened sums in each outcome.
+All sessions of the topic must have the same type of objective and the same penalty.
 """
 
 import math

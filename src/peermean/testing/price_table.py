@@ -23,6 +23,10 @@ class LaneTable:
     shift: float
     is_flat: bool
     has_midpoint_price: bool
+    free_price: float
+    member_shift: float
+    pair_shift: float
+    """The product's estimates of how far one member, and two, may have moved `free_price`."""
 
     def find_nearest_root(self, price: float) -> float:
         ends = np.interp([-_SLOPE_ERROR, _SLOPE_ERROR], np.maximum.accumulate(self.slopes), self.prices)
@@ -72,6 +76,18 @@ class LaneTable:
         """Return whether most minimizers are at or beyond one end of the table."""
         counts = np.sum(self.minimizers <= self.prices[0]), np.sum(self.minimizers >= self.prices[-1])
         return bool(2 * max(counts) > len(self.minimizers))
+
+    def may_be_unstable(self) -> bool:
+        """Return whether a shift exceeds twice the others' range over their count, per member."""
+        count, minimizers = len(self.minimizers), np.sort(self.minimizers)
+        half_width = max(min(0.3 * math.sqrt(count / 20), 0.7), np.interp(count, (8, 10), (0.41, 0.3)))
+        for removed_count, shift in enumerate((self.member_shift, self.pair_shift), 1):
+            ranks = np.minimum(np.arange(removed_count + 1), (count - 1) // 2)
+            cost_range = (minimizers[-1 - ranks[::-1]] - minimizers[ranks]).min()
+            cost_range = max(cost_range, half_width * max(abs(self.free_price), self.min_magnitude))
+            if shift > (1 - 1e-6) * 2 * removed_count * cost_range / max(count - removed_count, 1):
+                return True
+        return False
 
     def _get_slope(self, location: float) -> float:
         ratio = math.copysign(math.exp(abs(location) - 1), location) if abs(location) > 1 else location

@@ -19,6 +19,7 @@ from peermean.frozen.version5.pricing.binding_constraints import list_binding_co
 from peermean.frozen.version5.pricing.prices import QuadraticCost, SummedCost, TabulatedCost
 from peermean.frozen.version5.protected.figures import (
     compute_columns,
+    compute_counted_costs,
     compute_statistic_columns,
     count_limited_members,
 )
@@ -28,9 +29,11 @@ from peermean.statistics.layout import ExactLayout, Layout
 from peermean.statistics.plan import Plan
 from peermean.statistics.pricing.prices import PublishedPrices
 from peermean.statistics.protected.bands import Bands
+from peermean.statistics.protected.history import History
 from peermean.statistics.protected.layout import ProtectedLayout
+from peermean.statistics.protected.price_origins import Origins
 from peermean.statistics.results import LaneResult
-from peermean.statistics.spec import BooleanArray
+from peermean.statistics.spec import BooleanArray, FloatArray
 from peermean.statistics.vector.columns import (
     LIAR_BOUND_COUNT,
     Columns,
@@ -119,6 +122,14 @@ class _ProtectedLayout(_PricedLayout, ProtectedLayout):
         pairs = zip(self.encodings, self._vectors, strict=True)
         return [OpenedClass(*pair, self.bands, total, opened_groups) for pair in pairs]
 
+    def _compute_applied_ends(self, item: OpenedClass) -> FloatArray:
+        return np.array(item.sums.lane_class.compute_band_ends(item.sums.means, item.sums.counts))
+
+    def _compute_counted_costs(self, item: OpenedClass, costs: FloatArray) -> FloatArray:
+        if item.encoding.has_band:
+            return compute_counted_costs(item.sums, costs)
+        return np.clip(costs, *self._compute_applied_ends(item))
+
     def decode_lanes(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
     ) -> list[LaneResult]:
@@ -184,7 +195,13 @@ class _ProtectedLayout(_PricedLayout, ProtectedLayout):
         )
 
 
+class _History(History):
+    def _replace_other_objectives(self, prices: FloatArray, origins: Origins) -> FloatArray:
+        return prices
+
+
 class Version5Plan(Plan):
+    history_type = _History
     exact_layout_type = _ExactLayout
     protected_layout_type = _ProtectedLayout
 

@@ -125,6 +125,7 @@ class TableCost(EstimatedCost):
             read_linked(lambda item: item.price_shifts.limits),
             read_linked(lambda item: item.price_shifts.estimates * item.price_shifts.is_unstable),
             read_linked(lambda item: item.table.survey.growth_shares.max(axis=0)),
+            self._bound_jumps(solution),
         )
         return find_unstable_solutions(tables, self.get_problem(solution.farkas_multipliers), solution)
 

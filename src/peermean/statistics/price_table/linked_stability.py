@@ -10,8 +10,8 @@ import numpy as np
 
 from peermean.statistics.price_table.axis import SIGNS
 from peermean.statistics.price_table.window import apply_window
-from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.pricing.joint_problem import JointProblem, Solution
+from peermean.statistics.pricing.linked_shifts import PROPAGATED_SHARE, propagate_shifts
 from peermean.statistics.pricing.piecewise import find_crossings
 from peermean.statistics.spec import BooleanArray, FloatArray
 
@@ -19,8 +19,6 @@ from peermean.statistics.spec import BooleanArray, FloatArray
 _MIN_BINDING_SLOPE = 1e-3
 # With a larger share of growing curves, the slopes that the solver extends follow the free price.
 _MAX_GROWTH_SHARE = 0.25
-# A row's estimate adds the worst case of every lane. Searched shifts rarely exceed this share of it.
-_PROPAGATED_SHARE = 0.75
 
 
 @dataclass(frozen=True)
@@ -29,7 +27,8 @@ class LinkedTables:
 
     `slopes` are the sums at `knots`, in caps and without the `window`. `free_prices` are the optima without
     constraints. `free_shifts` say how far members may have moved the unstable ones of those, and are 0 on the
-    other lanes. They and `max_shifts` have a row for one member and a row for two.
+    other lanes. `jumps` say the same of the lanes without a cost. They and `max_shifts` have a row for one
+    member and a row for two.
     """
 
     knots: FloatArray
@@ -40,6 +39,7 @@ class LinkedTables:
     max_shifts: FloatArray
     free_shifts: FloatArray
     growth_shares: FloatArray
+    jumps: FloatArray
 
     def find_prices(self, member_count: int, levels: FloatArray, level_changes: FloatArray) -> FloatArray:
         """Return the lowest and the highest price without `member_count` members. No level changes sign."""
@@ -64,7 +64,10 @@ def find_unstable_solutions(tables: LinkedTables, problem: JointProblem, solutio
         is_near_free_price | ~is_binding | (tables.growth_shares > _MAX_GROWTH_SHARE)
     )
     is_unstable: BooleanArray = (free_shifts > tables.max_shifts).any(axis=0)
-    if not is_binding.any():
+    is_checked_term = (
+        is_binding_term | (np.bincount(constraints.rows, tables.jumps[-1, columns]) > 0)[constraints.rows]
+    )
+    if not is_checked_term.any():
         return is_unstable
     levels = -problem.cost_scales * constraints.multiply_transposed(solution.multipliers)
 
@@ -82,25 +85,11 @@ def find_unstable_solutions(tables: LinkedTables, problem: JointProblem, solutio
         )
         compliances = shifts / (member_count * caps)
         shifts = np.maximum(shifts, free_shifts[member_count - 1]) * (tables.caps > 0)
-        term_shifts = _PROPAGATED_SHARE * _propagate_shifts(constraints, shifts, compliances)
+        term_shifts = PROPAGATED_SHARE * propagate_shifts(
+            constraints, prices, shifts + tables.jumps[member_count - 1], compliances
+        )
         # An inequality with a small multiplier can stop binding, and then does not hold the lane.
-        can_release = is_inequality_term & (np.abs(levels) <= member_count * caps)[columns]
+        can_release = is_binding_term & is_inequality_term & (np.abs(levels) <= member_count * caps)[columns]
         term_shifts = np.maximum(term_shifts, can_release * shifts[columns])
-        is_unstable[columns[is_binding_term & (term_shifts > max_shifts[columns])]] = True
+        is_unstable[columns[is_checked_term & (term_shifts > max_shifts[columns])]] = True
     return is_unstable
-
-
-def _propagate_shifts(
-    constraints: PriceConstraints, shifts: FloatArray, compliances: FloatArray
-) -> FloatArray:
-    """Return the shift of each term's lane if its row stays at its limit.
-
-    `shifts` are those at constant levels. `compliances` are the prices' changes per change of level.
-    """
-    rows, columns, coefficients = constraints.rows, constraints.columns, np.abs(constraints.coefficients)
-    row_compliances = np.maximum(np.bincount(rows, np.square(coefficients) * compliances[columns]), 1e-200)
-    responses = coefficients * compliances[columns] / row_compliances[rows]
-    # The lane offsets its share of the others' terms, and of its own.
-    terms = coefficients * shifts[columns]
-    term_shifts: FloatArray = shifts[columns] + responses * (np.bincount(rows, terms)[rows] - 2 * terms)
-    return term_shifts

@@ -177,6 +177,22 @@ class PriceConstraints:
         sizes = np.maximum(np.bincount(self.rows, np.abs(self.coefficients * prices[self.columns])), 1)
         return np.maximum(np.maximum(self.lower_limits - values, values - self.upper_limits), 0) / sizes
 
+    def add_coupled_terms(self, distances: FloatArray) -> FloatArray:
+        """Return `distances` over `lanes`. That of a coupling's lane is the sum over the coupling's row."""
+        lanes = [self._spec.lane_indexes[coupling.lane] for coupling in self._couplings]
+        terms = np.abs(self.coefficients) * distances[self.columns]
+        is_defined = np.append(lanes, -1).take(self.rows, mode="clip") == self.lanes[self.columns]
+        sums = distances.copy()
+        sums[self.columns[is_defined]] = np.bincount(self.rows, terms)[self.rows[is_defined]] / np.abs(
+            self.coefficients[is_defined]
+        )
+        return sums
+
+    def compute_slacks(self, prices: FloatArray) -> FloatArray:
+        """Return each row's distance to its nearer limit, which is infinite if it does not apply."""
+        values = self.multiply_prices(prices)
+        return np.maximum(np.minimum(values - self.lower_limits, self.upper_limits - values), 0)
+
     @cached_property
     def clusters(self) -> tuple[IntegerArray, IntegerArray]:
         """The connected component of each linked lane, and of each row. Clusters are independent problems."""

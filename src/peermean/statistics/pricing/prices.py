@@ -16,7 +16,13 @@ from peermean.statistics.pricing.joint_problem import JointProblem, Solution
 from peermean.statistics.pricing.linked_margins import LaneErrors, estimate_linked_margins
 from peermean.statistics.pricing.slope_table import SlopeTable
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
-from peermean.statistics.vector.columns import Columns, Interval, LiarCounts, describe_statistic
+from peermean.statistics.vector.columns import (
+    LIAR_BOUND_COUNT,
+    Columns,
+    Interval,
+    LiarCounts,
+    describe_statistic,
+)
 from peermean.statistics.vector.component import Totals
 
 # Covers floating-point rounding, relative to the magnitude of a lane's range.
@@ -42,11 +48,17 @@ class PublishedPrices:
 class ProtectedTotals(Totals):
     """`is_published` has the lanes whose cost enters the problem, including opened ones without `has_price`.
 
-    `is_borderline` has the other lanes whose cost would enter it with one or two further members.
+    With `jump_counts` more or fewer members, a lane could enter it at any other price: a closed lane opens,
+    or another group decides a folded one. The count is infinite on a lane whose shift is bounded.
     """
 
     has_price: BooleanArray
-    is_borderline: BooleanArray
+    jump_counts: FloatArray
+
+    @property
+    def is_borderline(self) -> BooleanArray:
+        """The lanes whose cost would enter the problem with one or two further members."""
+        return ~self.is_published & (self.jump_counts <= LIAR_BOUND_COUNT)
 
 
 class WeightedAverage(Protocol):
@@ -181,6 +193,13 @@ class EstimatedCost(SummedCost):
         is_dropped &= self._constraints.find_violable_rows(totals.is_published[self._linked], solution.prices)
         lane_clusters, row_clusters = constraints.clusters
         return np.isin(lane_clusters, np.intersect1d(row_clusters[is_dropped], lane_clusters[is_borderline]))
+
+    def _bound_jumps(self, solution: Solution) -> FloatArray:
+        """Return how far one member, and two, can move the linked lanes that `jump_counts` selects."""
+        bounds = np.stack([self._constraints.min_prices, self._constraints.max_prices])[:, self._linked]
+        member_counts = np.arange(1, LIAR_BOUND_COUNT + 1)[:, np.newaxis]
+        distances: FloatArray = np.abs(bounds - solution.prices).max(axis=0)
+        return distances * (self._totals.jump_counts[self._linked] <= member_counts)
 
     def _widen_to_price_bounds(self, columns: Columns) -> Columns:
         """Only the lane's price bounds certainly enclose the optimum of the honest members' true costs."""

@@ -23,7 +23,8 @@ from peermean.statistics.vector.columns import LIAR_BOUND_COUNT, Columns, Interv
 
 # Per contributor, relative to the square of the mean.
 _OMISSION_VARIANCE = 0.0004
-_DISTANT_OMISSION_RATE = 0.03
+# On a band and on a grid. The second exceeds the true rate, because a few omissions have a heavy tail.
+_BAND_OMISSION_RATE, _GRID_OMISSION_RATE = 0.03, 0.06
 # The margin is this many standard deviations, what winsorizing changed, and this share of the lane's move.
 _DEVIATION_COUNT, _MOVE_SHARE = 1.85, 0.02
 # Without any change it needs more, because rounding and omissions hide some outliers.
@@ -87,12 +88,28 @@ def compute_columns(
 
 def count_limited_members(sums: ClassSums) -> FloatArray:
     """Return the number of contributors at an outermost knot, beyond a winsorized segment or cancelled."""
-    changes = sums.limited_segments - sums.segments
-    is_lowered, is_raised = changes < -1e-9, changes > 1e-9
+    segments, is_lowered, is_raised = sums.known_segments, sums.trim_changes < 0, sums.trim_changes > 0
     is_lowered[-1] = is_raised[0] = True
-    above, below = np.ceil(sums.segments * is_lowered), np.ceil((sums.counts - sums.segments) * is_raised)
+    above, below = np.ceil(segments * is_lowered), np.ceil((sums.known_counts - segments) * is_raised)
     counts: FloatArray = above.max(axis=0) + below.max(axis=0) + sums.cancelled_counts
     return np.minimum(counts, sums.counts)
+
+
+def compute_counted_costs(sums: ClassSums, costs: FloatArray) -> FloatArray:
+    """Add to `costs` their shares of what winsorizing changed in each segment."""
+    lane_class, changes = sums.lane_class, sums.trim_changes
+    knots, core = lane_class.knots, lane_class.format.core
+    above, below = sums.known_segments, sums.known_counts - sums.known_segments
+    lowered_shares = np.maximum(-changes, 0) / np.maximum(above, 1e-9)
+    raised_shares = np.maximum(changes, 0) / np.maximum(below, 1e-9)
+    # No contributor reached these outer segments, so a cost there was omitted or rounded inward.
+    lower_rows = slice(core.start if core else None)
+    lowered_shares[core.stop :][above[core.stop :] == 0] = 1
+    raised_shares[lower_rows][below[lower_rows] == 0] = 1
+    positions = np.clip(costs, knots[:-1], knots[1:])
+    shifts = (knots[1:] - positions) * raised_shares - (positions - knots[:-1]) * lowered_shares
+    counted_costs: FloatArray = np.clip(costs, knots[0], knots[-1]) + shifts.sum(axis=0)
+    return counted_costs
 
 
 def _list_sums_without_one(sums: ClassSums) -> Iterator[ClassSums]:
@@ -127,7 +144,9 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
     # An omission outside the core removes a large squared distance from the mean.
     squares = np.abs(np.diff(np.square(lane_class.knots - means), axis=0))
     squares[lane_class.core_rows] = 0
-    variances += encoding.distant_omission_factor * _DISTANT_OMISSION_RATE * add_rows(minorities * squares)
+    omission_rate = encoding.distant_omission_factor * _BAND_OMISSION_RATE
+    omission_rate = omission_rate if encoding.has_history else _GRID_OMISSION_RATE
+    variances += omission_rate * add_rows(minorities * squares)
     # Errors in one direction offset those in the other, so the changes are added with their signs.
     changes, (lower, upper) = sums.plain_means - means, sums.segment_bounds
     if encoding.spec.noise:
@@ -147,7 +166,7 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
         changes = np.abs(changes + sums.cancelled_counts / counts * offsets).max(axis=0)
         # `minorities` lacks the distant member of each pair, which is at twice the pair's offset.
         pair_squares = sums.cancelled_counts / 2 * np.square(2 * offsets).max(axis=0)
-        variances += encoding.distant_omission_factor * _DISTANT_OMISSION_RATE * pair_squares
+        variances += omission_rate * pair_squares
     # An end of the range cuts off the noise in one direction, by 0.4 deviations on average.
     deviations = np.sqrt(factor_variances) * np.abs(means)
     changes = np.abs(changes) + np.maximum(

@@ -142,7 +142,16 @@ class History:
         prices = self._prices[self._price_indexes if self._has_prices else self._indexes]
         if np.isnan(prices).all():
             return prices
-        return self._substitute_rule.compute_substitutes(prices, self._origins[self._price_indexes])
+        origins = self._origins[self._price_indexes]
+        return self._replace_other_objectives(
+            self._substitute_rule.compute_substitutes(prices, origins), origins
+        )
+
+    def _replace_other_objectives(self, prices: FloatArray, origins: Origins) -> FloatArray:
+        """Another organizer chose such an objective, so the lane's last mean or its default applies."""
+        entries, has_default = self._entries[self._indexes], ~np.isnan(self._spec.catalog.default_prices)
+        means = np.where(entries["count"] != 0, entries["center"], np.where(has_default, np.nan, prices))
+        return np.where(self._substitute_rule.find_other_objectives(origins), means, prices)
 
     def _encode_prices(self, bands: Bands, retired_indexes: NDArray[np.intp]) -> tuple[bytes, bytes, bytes]:
         """Return the fields `prices`, `price_origins` and `price_conditions`."""

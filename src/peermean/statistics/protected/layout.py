@@ -25,6 +25,7 @@ from peermean.statistics.protected.bands import (
 from peermean.statistics.protected.encoding import ClassEncoding
 from peermean.statistics.protected.figures import (
     compute_columns,
+    compute_counted_costs,
     compute_statistic_columns,
     count_limited_members,
 )
@@ -42,6 +43,8 @@ from peermean.statistics.vector.threshold import NO_LIGHT_MEMBERS, ContributorTh
 
 # Until a grid has shown the scale of a range with negative costs, steepness is measured at this ratio of it.
 _UNKNOWN_MAGNITUDE_RATIO = 0.25
+# If that magnitude changes by a larger factor, a further grid measures the unit of the slopes again.
+_MAX_MAGNITUDE_CHANGE = 3
 
 
 class ProtectedLayout(Layout):
@@ -64,9 +67,7 @@ class ProtectedLayout(Layout):
         min_magnitudes, has_magnitude = compute_min_magnitudes(spec), bands.get_caps("magnitude") > 0
         is_near_zero = np.maximum(np.abs(bands.centers), MIN_MAGNITUDE) < min_magnitudes
         bands = bands.mark_provisional(is_near_zero & ~has_magnitude)
-        self._curve_magnitudes = bands.scale_min_magnitudes(
-            min_magnitudes * np.where(has_magnitude, 1, _UNKNOWN_MAGNITUDE_RATIO)
-        )
+        self._curve_magnitudes = _compute_curve_magnitudes(spec, bands)
         self.bands, self.persistent_noise = bands, persistent_noise
         self._member_count = member_count
         self.encodings: list[ClassEncoding] = []
@@ -133,7 +134,7 @@ class ProtectedLayout(Layout):
         return self.describe_levels(self.create_levels(np.inf), np.ones(self.spec.lane_count, bool))
 
     def get_band_ends(self, classes: Sequence[OpenedClass] = ()) -> FloatArray:
-        """Return the ends of each band. A lane without one has its range, or a band around its mean."""
+        """Return the ends of each band. A lane without one has its range, or what `classes` applied."""
         ends = self.spec.bounds.astype(np.float64)
         for lane_class in (encoding.lane_class for encoding in self.encodings if encoding.has_band):
             prices = lane_class.prices[[lane_class.format.core.start, lane_class.format.core.stop]]
@@ -142,9 +143,15 @@ class ProtectedLayout(Layout):
             lanes = encoding.lane_class.lanes
             ends[:, lanes] = encoding.lane_class.compute_band_ends(encoding.centers, self.bands.counts[lanes])
         for item in (item for item in classes if not item.encoding.has_band):
-            applied_ends = item.sums.lane_class.compute_band_ends(item.sums.means, item.sums.counts)
-            ends[:, item.lanes[item.is_published]] = applied_ends[:, item.is_published]
+            ends[:, item.lanes[item.is_published]] = self._compute_applied_ends(item)[:, item.is_published]
         return ends
+
+    def _compute_applied_ends(self, item: OpenedClass) -> FloatArray:
+        """Return as which costs the ends of a grid's range count."""
+        return np.array([compute_counted_costs(item.sums, costs) for costs in item.sums.lane_class.bounds])
+
+    def _compute_counted_costs(self, item: OpenedClass, costs: FloatArray) -> FloatArray:
+        return compute_counted_costs(item.sums, costs)
 
     def get_caps(self, name: WeightName, classes: Sequence[OpenedClass] = ()) -> FloatArray:
         """Return NaN on a lane without a band or with a provisional one, unless `classes` publish it.
@@ -162,9 +169,9 @@ class ProtectedLayout(Layout):
     def list_limits(self, submission: Submission, classes: Sequence[OpenedClass] = ()) -> list[Limit]:
         """Without the result's `classes`, this is a forecast. A curve is listed with its steepness."""
         spec, slopes = self.spec, submission.slopes
-        costs = np.clip(submission.costs, *np.rint(self.get_band_ends(classes)).astype(np.int64))
-        for item in (item for item in classes if item.encoding.has_band):
-            counted_costs = _compute_counted_costs(item, submission.costs[item.lanes].astype(np.float64))
+        costs = np.clip(submission.costs, *np.rint(self.get_band_ends()).astype(np.int64))
+        for item in classes:
+            counted_costs = self._compute_counted_costs(item, submission.costs[item.lanes].astype(np.float64))
             costs[item.lanes[item.is_published]] = np.rint(counted_costs[item.is_published])
         volumes = limit_submission(spec, submission).volumes
         if volumes is not None and spec.needs_volumes:
@@ -288,7 +295,16 @@ class ProtectedLayout(Layout):
         if self.spec.objective is None:
             return bands
         cost = self._build_cost(total, opened_groups, classes)
+        if has_price_table(self.spec):
+            bands = self._remove_outdated_units(bands)
         return replace(bands, published_prices=self._describe_prices(cost, prices))
+
+    def _remove_outdated_units(self, bands: Bands) -> Bands:
+        """Near 0, a first session measures steepness at a guessed magnitude, and the unit depends on it."""
+        magnitudes = np.stack([self._curve_magnitudes, _compute_curve_magnitudes(self.spec, bands)])
+        magnitudes, name = np.maximum(np.abs(bands.centers), magnitudes), get_unit_name(self.spec)
+        is_current = magnitudes.max(axis=0) <= _MAX_MAGNITUDE_CHANGE * magnitudes.min(axis=0)
+        return replace(bands, caps=bands.caps | {name: bands.get_caps(name) * is_current})
 
     def _compute_levels(
         self, submission: Submission, random_seed: bytes, member_secret: bytes
@@ -313,14 +329,15 @@ class ProtectedLayout(Layout):
         counts, has_cost, has_price = (
             merge_columns(classes, attrgetter(name)) for name in ("counts", "has_cost", "has_price")
         )
-        is_borderline = ~has_cost & (counts + LIAR_BOUND_COUNT >= self.threshold.minimum)
+        missing_counts = self.threshold.minimum - counts + self.threshold.count_light_liars(total, counts)
+        jump_counts = np.where(merge_columns(classes, attrgetter("has_many_cancelled")), 1, np.inf)
         totals = ProtectedTotals(
             total,
             opened_groups[np.newaxis],
             has_cost,
             np.where(has_cost, counts, 1),
             has_price,
-            is_borderline,
+            np.where(has_cost, jump_counts, missing_counts),
         )
         arguments = self.spec, self._constraints, totals
         tables = [
@@ -341,16 +358,6 @@ class ProtectedLayout(Layout):
         )
 
 
-def _compute_counted_costs(item: OpenedClass, costs: FloatArray) -> FloatArray:
-    """Add to `costs` their shares of what winsorizing changed in each segment of a band."""
-    sums, lane_class = item.sums, item.sums.lane_class
-    knots, core, changes = lane_class.knots, lane_class.format.core, sums.winsorized - sums.segments
-    lowered_shares = np.maximum(-changes, 0) / np.maximum(sums.segments, 1e-9)
-    raised_shares = np.maximum(changes, 0) / np.maximum(sums.counts - sums.segments, 1e-9)
-    # No contributor reached these outer segments, so a cost there was omitted or rounded inward.
-    lowered_shares[core.stop :][sums.segments[core.stop :] == 0] = 1
-    raised_shares[: core.start][sums.segments[: core.start] == sums.counts] = 1
-    positions = np.clip(costs, knots[:-1], knots[1:])
-    shifts = (knots[1:] - positions) * raised_shares - (positions - knots[:-1]) * lowered_shares
-    counted_costs: FloatArray = np.clip(costs, knots[0], knots[-1]) + shifts.sum(axis=0)
-    return counted_costs
+def _compute_curve_magnitudes(spec: SessionSpec, bands: Bands) -> FloatArray:
+    ratios = np.where(bands.get_caps("magnitude") > 0, 1, _UNKNOWN_MAGNITUDE_RATIO)
+    return bands.scale_min_magnitudes(compute_min_magnitudes(spec) * ratios)

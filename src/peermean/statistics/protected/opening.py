@@ -20,7 +20,6 @@ from peermean.statistics.protected.bands import (
     get_unit_name,
 )
 from peermean.statistics.protected.encoding import ClassEncoding
-from peermean.statistics.protected.folding import remove_cancelled_members
 from peermean.statistics.protected.packing import ClassVector
 from peermean.statistics.protected.price_stability import estimate_price_shifts
 from peermean.statistics.protected.sums import MAX_OUTERMOST_SHARE, ClassSums, read_field_rows
@@ -47,11 +46,14 @@ _MIN_SATURATED_FILL, _MAX_CAP_INCREASE = 0.9, 1.0
 _MAX_PUBLISHED_STEP = 0.5
 # A folded grid's mean lacks the cancelled members. With a larger share of them, one member weighs too much.
 _MAX_CANCELLED_SHARE = 0.2
-# One pair may always cancel, and two may if this many members remain.
+# One pair may cancel, and two may if this many members remain.
 _MIN_KNOWN_COUNT = 7
 # With up to 2 liars, a third pair proves an honest range of half of the grid. That allows for this share of
 # cancelled members, if the quartiles of the others are at most this many segments apart.
 _MAX_CONCENTRATED_SHARE, _MAX_QUARTILE_SEGMENT_COUNT = 0.5, 3
+# No pair may cancel on a thin lane whose quartiles are this many segments apart. One member would choose
+# between the two groups that remain.
+_SPLIT_SEGMENT_COUNT = 6
 # The weight of the previous count in the next one, so that a few omissions do not give a lane a thin lane's
 # band. The lag is limited, because a count that is too high means too little noise.
 _COUNT_MEMORY, _MAX_COUNT_LAG = 0.7, 2
@@ -92,7 +94,7 @@ class OpenedClass:
         tolerated_counts = _MAX_CARTEL_SIZE * (sums.inside_counts >= encoding.contributor_threshold)
         is_outside = outermost_counts > np.maximum(MAX_OUTERMOST_SHARE * sums.counts, tolerated_counts)
         is_outside |= sums.cancelled_counts == sums.counts
-        self._has_many_cancelled = self._find_lanes_with_many_cancelled()
+        self.has_many_cancelled = self._find_lanes_with_many_cancelled()
         self.withheld: dict[WithheldReason, BooleanArray] = {
             "too_many_contributors": is_over_capacity,
             "invalid_totals": is_opened & ~is_valid,
@@ -100,7 +102,7 @@ class OpenedClass:
             "contributors_lost": is_lost & ~is_opened,
             "too_few_full_members": ~is_opened & (public_counts >= max(encoding.contributor_threshold, 1)),
             "too_few_contributors": ~is_opened,
-            "coarse_grid": is_valid & ~is_outside & (self._find_coarse_lanes() | self._has_many_cancelled),
+            "coarse_grid": is_valid & ~is_outside & (self._find_coarse_lanes() | self.has_many_cancelled),
         }
         self.is_published: BooleanArray = ~np.logical_or.reduce(list(self.withheld.values()))
         self.has_center: BooleanArray = self.is_published | self.withheld["coarse_grid"]
@@ -120,14 +122,15 @@ class OpenedClass:
     def _find_lanes_with_many_cancelled(self) -> BooleanArray:
         counts, cancelled_counts = self.sums.counts, self.sums.cancelled_counts
         max_counts = np.clip(counts - _MIN_KNOWN_COUNT, 2, 2 * LIAR_BOUND_COUNT)
-        lanes: BooleanArray = cancelled_counts > np.maximum(max_counts, _MAX_CANCELLED_SHARE * counts)
+        lanes: BooleanArray = np.greater(cancelled_counts, 0 * counts)
         if not lanes.any():
             return lanes
-        known_counts = counts - cancelled_counts
-        segments = remove_cancelled_members(counts, self.sums.segments, self.sums.ambiguous_counts)
-        is_inner = 4 * np.minimum(segments, known_counts - segments) > known_counts
+        known_counts, segments = self.sums.known_counts, self.sums.known_segments
+        inner_counts = (4 * np.minimum(segments, known_counts - segments) > known_counts).sum(axis=0)
         is_tolerated = known_counts >= np.maximum(_MIN_KNOWN_COUNT, (1 - _MAX_CONCENTRATED_SHARE) * counts)
-        lanes &= ~is_tolerated | (is_inner.sum(axis=0) > _MAX_QUARTILE_SEGMENT_COUNT)
+        is_tolerated &= inner_counts <= _MAX_QUARTILE_SEGMENT_COUNT
+        is_tolerated |= cancelled_counts <= np.maximum(max_counts, _MAX_CANCELLED_SHARE * counts)
+        lanes &= ~is_tolerated | (known_counts < _MIN_KNOWN_COUNT) & (inner_counts >= _SPLIT_SEGMENT_COUNT)
         return lanes
 
     def _measure_heavy_shifts(self, bands: Bands) -> FloatArray:
@@ -176,7 +179,7 @@ class OpenedClass:
         """
         lane_format = self.sums.lane_class.format
         needs_division = lane_format.is_folded or bool(lane_format.fine_rows)
-        lanes: BooleanArray = self._has_many_cancelled & self.has_center
+        lanes: BooleanArray = self.has_many_cancelled & self.has_center
         return (lanes | self.find_split_lanes() & needs_division) & (not self.sums.weights)
 
     def find_lost_bands(self) -> BooleanArray:

@@ -12,11 +12,11 @@ import numpy as np
 from peermean.statistics.price_table.axis import convert_to_prices
 from peermean.statistics.price_table.cost import PriceShifts
 from peermean.statistics.price_table.opened import OpenedTable
+from peermean.statistics.pricing.linked_shifts import MAX_SHIFT_FACTOR
 from peermean.statistics.protected.bands import compute_half_widths
 from peermean.statistics.spec import FloatArray
 from peermean.statistics.vector.columns import LIAR_BOUND_COUNT
 
-_MAX_SHIFT_FACTOR = 2
 # The window follows the quartiles and the median. Members at these quantiles change them most.
 _REMOVED_QUANTILES: dict[int, list[tuple[float, ...]]] = {
     1: [(0,), (0.5,), (1,)],
@@ -51,7 +51,7 @@ def _compute_max_shifts(table: OpenedTable) -> FloatArray:
     lowest, highest = convert_to_prices(extremes, table.min_magnitudes)
     for count in _REMOVED_QUANTILES:
         ranges = np.maximum((highest[count::-1] - lowest[: count + 1]).min(axis=0), min_ranges)
-        rows.append(_MAX_SHIFT_FACTOR * count * ranges / np.maximum(survey.counts - count, 1))
+        rows.append(MAX_SHIFT_FACTOR * count * ranges / np.maximum(survey.counts - count, 1))
     return np.array(rows)
 
 

@@ -8,9 +8,10 @@ import numpy as np
 from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.pricing.joint_problem import Solution
 from peermean.statistics.pricing.prices import EstimatedCost, ProtectedTotals, QuadraticCost
+from peermean.statistics.protected.linked_means import find_unstable_means
 from peermean.statistics.protected.opening import OpenedClass, merge_columns
 from peermean.statistics.protected.weighted_margins import estimate_weighted_optimum, read_volumes
-from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.vector.columns import Columns, Interval, LiarCounts
 
 
@@ -29,6 +30,11 @@ class WinsorizedCost(QuadraticCost, EstimatedCost):
     def compute_columns(self, solution: Solution | None, byzantine_bound: LiarCounts) -> Columns:
         """The volumes' caps depend on the liars' inputs, so no interval for liars is computed."""
         return self._widen_to_price_bounds(super().compute_columns(solution, 0))
+
+    def _find_unstable_linked_lanes(self, solution: Solution) -> BooleanArray:
+        constraints = self.get_problem(solution.farkas_multipliers).constraints
+        lanes = find_unstable_means(self._classes, constraints, solution.prices, self._bound_jumps(solution))
+        return lanes | super()._find_unstable_linked_lanes(solution)
 
     def _estimate_optimum(self) -> FloatArray:
         return merge_columns(

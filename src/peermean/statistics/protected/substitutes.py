@@ -5,13 +5,15 @@ constraints had moved gives way to the lane's optimum without them. An optimum t
 replace a known one. And the price follows a large move of the topic's other lanes.
 """
 
+from itertools import product
+
 import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.hashing import compute_digest
 from peermean.statistics.pricing.prices import PublishedPrices
 from peermean.statistics.protected.price_origins import Origins
-from peermean.statistics.spec import FloatArray, Objective, SessionSpec
+from peermean.statistics.spec import BooleanArray, FloatArray, Objective, SessionSpec
 
 # The solver interpolates a table, so a smaller relative distance to the free price shows no constraint.
 _MIN_CONSTRAINT_EFFECT = 0.02
@@ -37,9 +39,14 @@ class SubstituteRule:
         # The range of one lane moves the prices of those that are linked to it.
         keys = np.sort(lane_keys[[spec.lane_indexes[name] for name in names]]).astype("<u8").tobytes()
         self._constraint_key = _compute_key(_list_rows(objective), keys)
-        self._objective_key = _compute_key(
-            spec.mode, objective.type, float(objective.below_cost_penalty), spec.needs_volumes
-        )
+        self._shape = objective.type, float(objective.below_cost_penalty)
+        self._objective_key = _compute_key(spec.mode, *self._shape, spec.needs_volumes)
+
+    def find_other_objectives(self, origins: Origins) -> BooleanArray:
+        """Return the prices of another type of objective or another penalty. Those of 0.4.0 have no key."""
+        variants = product(("protected", "exact"), (True, False))
+        keys = [np.uint64(0), *(_compute_key(mode, *self._shape, item) for mode, item in variants)]
+        return ~np.isin(origins["objective_key"], keys)
 
     def compute_substitutes(self, prices: FloatArray, origins: Origins) -> FloatArray:
         """Return NaN for a lane that has no last price, or whose `default_price` takes precedence."""

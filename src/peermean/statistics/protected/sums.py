@@ -9,6 +9,7 @@ import numpy as np
 from peermean.statistics.protected.bands import (
     MIN_MAGNITUDE,
     WeightName,
+    compute_target_fills,
 )
 from peermean.statistics.protected.folding import (
     bound_band_segments,
@@ -146,14 +147,30 @@ class ClassSums:
         return counts + self.cancelled_counts / 2
 
     @cached_property
+    def known_counts(self) -> FloatArray:
+        """The members that no other one cancels, and at least 1."""
+        counts: FloatArray = self.counts - np.clip(self.cancelled_counts, 0, self.counts - 1)
+        return counts
+
+    @cached_property
+    def known_segments(self) -> FloatArray:
+        """`segments` without the cancelled members. At the median level, they would all follow one member."""
+        if not np.any(self.cancelled_counts):
+            return self.segments
+        return remove_cancelled_members(self.counts, self.segments, self.counts - self.known_counts)
+
+    @cached_property
+    def trim_changes(self) -> FloatArray:
+        """What winsorizing adds to `known_segments`."""
+        changes = self.winsorized * (self.known_counts / self.counts) - self.known_segments
+        return np.where(np.abs(changes) > 1e-9, changes, 0)
+
+    @cached_property
     def winsorized(self) -> FloatArray:
         """`segments` after moving the outlying members inward."""
-        counts, segments, cancelled_counts = self.counts, self.segments, np.zeros_like(self.counts)
-        if np.any(self.cancelled_counts):  # At the median level, they would all follow one more member.
-            cancelled_counts = np.clip(self.ambiguous_counts, 0, counts - 1)
-            segments = remove_cancelled_members(counts, segments, cancelled_counts)
+        counts, cancelled_counts = self.counts, self.counts - self.known_counts
         variants = (
-            winsorize_segments(self.lane_class, counts, cancelled_counts, segments, magnitudes)
+            winsorize_segments(self.lane_class, counts, cancelled_counts, self.known_segments, magnitudes)
             for magnitudes in self.magnitude_bounds or [self.lane_class.min_magnitudes]
         )
         winsorized: FloatArray = reduce(np.minimum if self.is_lowest else np.maximum, variants)
@@ -226,12 +243,22 @@ class ClassSums:
         return self.lane_class.integrate_shares(self.weighted_shares) + self.get_shifts("volume")
 
     def get_shifts(self, name: WeightName) -> FloatArray | float:
-        """Return what the weights add to a figure on a grid."""
+        """Return what the weights add to a figure on a grid.
+
+        That is at most what the capped weights can add to the winsorized costs, so a trimmed member adds 0.
+        """
         if name not in self.tiers:
             return 0.0
-        if self.original_means is None:
-            return self.tiers[name].shifts
-        return self.tiers[name].shifts + _REGROUPING_SHARE * (self.means - self.original_means)
+        shifts = self.tiers[name].shifts
+        if self.original_means is not None:
+            shifts = shifts + _REGROUPING_SHARE * (self.means - self.original_means)
+        shares, fills = self.winsorized / self.counts, compute_target_fills(self.counts)
+        lower, upper = (
+            self.lane_class.integrate_shares(np.clip(item, 0, 1))
+            for item in (1 - (1 - shares) / fills, shares / fills)
+        )
+        limited_shifts: FloatArray = np.clip(shifts, lower - self.means, upper - self.means)
+        return limited_shifts
 
     def remove_members(self, member_count: int | IntegerArray, are_highest: bool) -> "ClassSums":
         """Return the lowest sums (or else the highest) without up to `member_count` contributors."""

@@ -108,6 +108,21 @@ def _list_means_without_one(lowest: ClassSums, highest: ClassSums) -> list[Float
     return means
 
 
+def compute_counted_costs(sums: ClassSums, costs: FloatArray) -> FloatArray:
+    """Add to `costs` their shares of what winsorizing changed in each segment of a band."""
+    lane_class = sums.lane_class
+    knots, core, changes = lane_class.knots, lane_class.format.core, sums.winsorized - sums.segments
+    lowered_shares = np.maximum(-changes, 0) / np.maximum(sums.segments, 1e-9)
+    raised_shares = np.maximum(changes, 0) / np.maximum(sums.counts - sums.segments, 1e-9)
+    # No contributor reached these outer segments, so a cost there was omitted or rounded inward.
+    lowered_shares[core.stop :][sums.segments[core.stop :] == 0] = 1
+    raised_shares[: core.start][sums.segments[: core.start] == sums.counts] = 1
+    positions = np.clip(costs, knots[:-1], knots[1:])
+    shifts = (knots[1:] - positions) * raised_shares - (positions - knots[:-1]) * lowered_shares
+    counted_costs: FloatArray = np.clip(costs, knots[0], knots[-1]) + shifts.sum(axis=0)
+    return counted_costs
+
+
 def _list_sums_without_one(sums: ClassSums) -> Iterator[ClassSums]:
     """Yield the sums without a member at each knot. A lane that has none there keeps its sums.
 
