@@ -2,7 +2,7 @@
 
 ## Problem
 
-A slot that opens a session has consumed it, so neither a skip nor the refusal of lost sessions applies. It [stays `delayed` for good](bugs/shares-lost-after-manifest.md) if under 36 indexes keep one share, or if the members that lost their disks leave its linked prices no quorum.
+A slot that opens a session has consumed it, so neither a skip nor the refusal of lost sessions applies. It [stays `delayed` for good](bugs/shares-lost-after-manifest.md) if under 36 indexes keep one share, or if the members that lost their votes on its linked prices leave no quorum.
 Its chain then never retires, and archiving waits for it.
 
 Any other end competes with a result that may exist. Result votes are not stored, so a quorum may have signed one and forgotten that.
@@ -42,3 +42,25 @@ A second certificate cannot be excluded either: 4 restored members and 2 cheater
 ## What could still work
 
 A refusal is safe if a quorum knows that it has never voted for the result, as after moves and lost disks before the close. That needs a witnessed record before each result vote, or a proof that a process is older than the manifest.
+
+## Why a restore just after the manifest has no end
+
+Take VC3: 4 of 9 members return from backups that precede the inputs, and the other 5 have the manifest and 35 indexes. Two of those 5 may cheat, with up to 16 indexes.
+
+1. **No refusal is safe.** In a second run, the 4 and the 2 cheaters have 42 indexes and a quorum. They open the sum and certify the result, while the frames to the other 3 are late. Then the 4 are restored, and the cheaters keep silent about it.
+   Every honest disk is as in VC3. A witnessed record before the result vote does not help: the 3 other restored members and the 2 cheaters are the 5 witnesses that it needs.
+2. **No opening is safe.** Only 19 of the 35 indexes are surely honest, and a sharing needs at least 20. The cheaters can send shares of another polynomial through those 19, and nobody can tell.
+3. **The owners cannot finish it.** The 4 restored members are counted, and their inputs are on no disk. Without them it is another manifest, whose sum and the first differ by their inputs.
+   Even with every input, a cheating owner could deal another one, because the public fingerprints are linear and their challenge is known by then. That would be a second result.
+
+So the session can end only with a second certificate. Its locks must stay in any case, because its sum may have been opened.
+A restore *before* the manifest accepts [that risk](forgotten-results.md), because every open session would otherwise stall. Here it would save one session's status and no input.
+
+**Moves and lost disks before the close** have no such proof. Two designs were worked out, and neither was built:
+
+| Design | What stands in the way |
+|---|---|
+| A quorum denies a result. Only the process that made its member's first witnessed record of the slot may deny, so no result vote needs a record | A member that denies and then loses its disk must not vote for the result. So result votes would have to await the disk check, and jointly restored members could never cast one. They do today, and finish sessions that way |
+| A moved holder recovers its shares at its return | A stolen key file then gets its holder's shares at any time, and any holder can make its shard send megabytes. Faults that overlap still stall the opening |
+
+The stall of linked prices is [mostly fixed](bugs/lost-disks-stall-prices.md).

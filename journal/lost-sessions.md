@@ -34,7 +34,7 @@ The eleven had refused the session and announced it again, while the twelfth rep
 | Each member confirms a slot number | A member that has one result would confirm the number for another session of the same slot |
 | **Every full member signs the set of sessions that it sees as lost and undecided** | Chosen. Until then the session is `delayed`, and its status names the missing members and what to check before a cancellation |
 
-The price is that one absent or cheating member leaves the refusal to the organizer, which is the normal case among 1,000.
+The price was that one absent or cheating member left the refusal to the organizer, which is the normal case among 1,000. Now [only a possible joint restore](bugs/absent-member-delays-recovery.md) waits for everybody.
 
 ## Backups of different ages
 

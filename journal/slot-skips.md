@@ -50,11 +50,23 @@ It holds for a session (314,018 states) and for an amendment (755), and each of 
 - A confirmation first listed only the unconsumed sessions, so [forgotten results were refused](bugs/late-announcement-refused.md).
 - Taking the decisions from the installed rosters' proofs looked simpler than deciding those versions again. Their checkpoints name announcements that nobody has, for which every later manifest would wait.
 
+## What a quorum cannot know
+
+Take two runs with the same backups on a quorum. In run A nothing happens after the backups. In run B a period gets its result, or a roster version is decided. Then the quorum is restored, and the other members stay off.
+The restored members have the same disks and messages in both runs. The absent ones are silent in both, for any length of time.
+
+- **A period.** If a new session of that period finishes in A, it does so in B, and counts its members again. If none finishes in A, then one absent member stops all sessions after a joint restore, since any period may be the forgotten one.
+  So no rule both lets a quorum continue and protects the period (K13).
+- **A roster version.** New sessions in A run under version 1 or a successor of it. So they do in B, which has another successor with results of its own. No numbering avoids two branches, and one of them must be given up.
+  That of the quorum cannot be, because it may have results by the time that a node returns. A prototype let the returning node discard a version whose slot the gap covers, as it discards a [rejected file](bugs/rejected-roster-file.md).
+  All 12 members then had one version 2. But the forgotten result was unknown on all of them, including the only node that had it. That trades a node that is not ready for a lost result, so it was dropped.
+  A merge would need a node that serves two versions with one number, and applies both branches' counted members and expulsions.
+
 ## Costs and limits
 
 - After a gap, one absent or cheating member delays every earlier session, also an intact one. Only its return or its expulsion ends that. No rule can do better: that member looks the same with and without a result.
   Release 0.5.0 let the organizer cancel instead, which gave a session with such a result two answers, and released its locks.
-- A slot still waits if abstentions and absences block it only together.
+- A slot that abstentions and absences block only together is [skipped after 120 s](bugs/absent-member-delays-recovery.md), if over a quarter abstain.
 - The renewal's ID derives from its predecessor. If the roster directories are restored too, it can repeat a forgotten renewal, or fork from a forgotten amendment. So it [waits for the first announcement](bugs/renewal-forks-roster.md).
 - A period whose result only absent members have can run again until one returns (K13). The restored members have the same state whether or not it has run, and a period is free text, so no date identifies it.
   A rule that protects it must therefore delay every new session until all members have started. Even that fails if all were restored, because people have seen the result. `tests/open_bugs/test_restores.py` has the case.

@@ -13,10 +13,10 @@ The tests of the first four rows are in `tests/protocol/amendments/test_joint_re
 
 **Cost.** One stored key per confirmed session, and one inventory per start of a retired chain with a gap. Release 0.5.0 rejects a format 1 roster file with a `decision`.
 
-## Open
+## The duplicate announcement, again
 
-- The search for a replacement sees only what the organizer's node has fetched. So after a gap in a later chain it waits for 5 s. If the replacement arrives later than that, the node still announces a duplicate, which the members' locks reject.
-  An exact rule needs every member's announcement counts in the later chains, and a retired chain collects no confirmations.
-- An admitted session needs one confirmation for the gap and another as lost, so a node that stops in between is awaited again.
+The search for a replacement sees only what the organizer's node has fetched, and waited for a fixed 5 s. It now also waits for up to 120 s while any neighbor lists more of its announcements in a later chain with a gap.
+`test_lost_session_with_a_finished_replacement_is_not_announced_again` fails without that. A replacement that has reached no neighbor within the 5 s still gets a duplicate, which the members' locks reject.
+That is the [forgotten period](../slot-skips.md#what-a-quorum-cannot-know) again: its node may just as well have stopped after its confirmation.
 
-These two have expected failures in `tests/open_bugs/test_restores.py`. VC3 is open too, and has [its own entry](shares-lost-after-manifest.md). The tester also noted that a light member sees no reason for such a delay. That is by design: gateways pass on only a refusal's reason, because others can mention their own inputs.
+The second confirmation of an admitted session is [gone](absent-member-delays-recovery.md). VC3 is open too, and has [its own entry](shares-lost-after-manifest.md). The tester also noted that a light member sees no reason for such a delay. That is by design: gateways pass on only a refusal's reason, because others can mention their own inputs.

@@ -31,6 +31,18 @@ def lose_disks(network, members):
         network.simulation.run_for(5)
 
 
+def restore_file_copies(network, copies):
+    """No witness can tell these from a joint restore of copies of different ages."""
+    for member, disk in copies.items():
+        network.replace_disk(member, disk)
+        network.simulation.run_for(5)
+
+
+def create_file_copies(network, members):
+    network.simulation.run_for(3)
+    return {member: dict(network.simulation.nodes[member].disk) for member in members}
+
+
 def list_open_sessions(network):
     return [status.id for status in network.get_engine(ORGANIZER).owner.list_unfinished_sessions()]
 
@@ -65,12 +77,15 @@ def test_lost_session_is_replaced_by_one_that_counts_the_same_period(member_coun
 
 
 @pytest.mark.parametrize("absent_member", [ORGANIZER, 3])
-def test_lost_session_is_delayed_until_every_member_has_confirmed_it(absent_member):
+def test_session_that_file_copies_have_lost_is_delayed_until_every_member_has_confirmed_it(absent_member):
     network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    copies = create_file_copies(network, range(6, 12))
     session_id = network.open_session()
     network.simulation.crash(absent_member)
-    lose_disks(network, range(6, 12))
-    network.simulation.restart(1)
+    restore_file_copies(network, copies)
+    for member in (1, *copies):
+        network.simulation.restart(member)
+        network.simulation.run_for(2)
     network.simulation.run_for(60)
     status = network.get_status(1, session_id)
     absent_name = network.roster.members[absent_member].name
@@ -85,9 +100,10 @@ def test_lost_session_is_delayed_until_every_member_has_confirmed_it(absent_memb
 
 def test_organizer_can_cancel_a_lost_session_without_an_absent_member():
     network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    copies = create_file_copies(network, range(6, 12))
     session_id = network.open_session()
     network.simulation.crash(3)
-    lose_disks(network, range(6, 12))
+    restore_file_copies(network, copies)
     network.simulation.run_for(20)
     assert network.get_status(ORGANIZER, session_id).status == "delayed"
     network.client.cancel_session(session_id)
@@ -226,3 +242,33 @@ def test_confirmation_without_its_members_signature_is_rejected(member):
     stranger = next(item for item in MEMBERS[1:] if item not in network.roster.neighbors[ORGANIZER])
     with pytest.raises(ProtocolViolationError, match="not a neighbor"):
         confirmations._handle_signatures(stranger, frame)
+
+
+@pytest.mark.parametrize("absent_members", [[], [3], [ORGANIZER]])
+def test_lost_session_ends_while_a_member_is_absent(absent_members):
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    session_id = network.open_session()
+    for member in absent_members:
+        network.simulation.crash(member)
+    lose_disks(network, range(6, MEMBER_COUNT))
+    network.simulation.run_for(120)
+    assert network.get_status(1, session_id).reason == LOST_SESSION_REASON
+    for member in absent_members:
+        network.simulation.restart(member)
+    network.simulation.run_for(10)
+    assert len(set(list_open_sessions(network)) - {session_id}) == 1
+
+
+@pytest.mark.parametrize("has_older_session", [False, True])
+def test_closed_session_is_refused_although_its_stale_holders_have_an_older_open_one(has_older_session):
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    network.simulation.run_for(3)
+    for member in (10, 11):
+        network.simulation.crash(member)
+    if has_older_session:
+        network.open_session(topic="older")
+    session_id = network.open_session()
+    lose_disks(network, (10, 11, 9, 8, 7, 6))
+    network.close_session(session_id)
+    network.simulation.run_for(30)
+    assert network.get_status(ORGANIZER, session_id).reason == LOST_SESSION_REASON

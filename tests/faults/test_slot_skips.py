@@ -3,7 +3,7 @@
 import pytest
 
 from peermean.decoding import ProtocolViolationError
-from peermean.protocol.chain.slot_skips import SkipCertificate, SlotSkips
+from peermean.protocol.chain.slot_skips import STALL_TIMEOUT_SECONDS, SkipCertificate, SlotSkips
 from peermean.protocol.chain.values import Agenda
 from peermean.protocol.engine.status import MISSING_VOTE_MESSAGE
 from peermean.store_keys import RESTORED_KEY
@@ -142,3 +142,27 @@ def test_certificate_without_enough_notices_for_its_slot_is_rejected(signer_coun
     with pytest.raises(ProtocolViolationError, match=message):
         chain.skips._handle_certificate(network.roster.neighbors[0][0], certificate)
     assert chain.head.number == 0
+
+
+@pytest.mark.parametrize("lost_disk_count", [3, 4])
+def test_slot_ends_although_disks_are_lost_in_it_and_a_member_is_absent(lost_disk_count):
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    session_id = network.open_session()
+    head_number = network.get_engine(0).chain.head.number
+    stop_dropping = lose_disks_in_undecided_slot(network, session_id, lost_disk_count)
+    network.simulation.crash(ABSENT_MEMBER)
+    stop_dropping()
+    network.simulation.run_for(150)
+    assert network.get_engine(0).chain.next_slot_number > head_number
+
+
+def test_false_notices_of_all_cheaters_skip_no_slot_that_an_outage_stalls():
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    session_id = network.open_session()
+    network.simulation.run_for(2)
+    for cheater in MEMBERS[-network.roster.byzantine_bound :]:
+        network.get_engine(cheater).chain.skips._sign_statement()
+    lose_disks_in_undecided_slot(network, session_id, 0)
+    network.simulation.run_for(STALL_TIMEOUT_SECONDS + 10)
+    assert len(network.get_engine(0).chain.skips._signatures) == network.roster.byzantine_bound
+    assert network.count_events("slot_skips") == 0

@@ -19,17 +19,6 @@ def test_acknowledged_inputs_survive_disks_that_are_lost_in_turn(lost_count):
     assert network.wait_for_result(session_id) == list(network.members)
 
 
-@parametrize_trigger("absent_members", [], [3], "the refusal needs the confirmation of every member")
-def test_lost_session_ends_while_a_member_is_absent(absent_members):
-    network = CheckedNetwork(MEMBER_COUNT, seed=1)
-    session_id = network.open_session()
-    for member in absent_members:
-        network.simulation.crash(member)
-    lose_disks(network, range(6, MEMBER_COUNT))
-    network.simulation.run_for(120)
-    assert network.get_status(0, session_id).is_final
-
-
 @parametrize_trigger("closing_seconds", 3600, None, "only the organizer ends a session without `closes_at`")
 def test_session_ends_although_its_organizer_never_closes_it(closing_seconds):
     network = CheckedNetwork(MEMBER_COUNT, seed=1)

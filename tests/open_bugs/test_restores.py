@@ -6,7 +6,7 @@ from peermean.errors import ConflictError
 from peermean.protocol.sessions.catch_up import CatchUp
 from peermean.testing.checked_network import CheckedNetwork
 from tests.faults.test_slot_skips import ABSENT_MEMBER, lose_disks_in_undecided_slot
-from tests.open_bugs.support import MEMBER_COUNT, parametrize_trigger, require_condition
+from tests.open_bugs.support import MEMBER_COUNT, parametrize_trigger
 from tests.protocol.amendments.support import MEMBERS, Network
 from tests.protocol.amendments.test_joint_restores import (
     INTACT_MEMBER,
@@ -20,13 +20,14 @@ from tests.protocol.amendments.test_joint_restores import (
 )
 
 
-@parametrize_trigger("lost_disk_count", 3, 4, "too few vote for a decision, and too few abstain for a skip")
-def test_slot_ends_although_disks_are_lost_in_it_and_a_member_is_absent(lost_disk_count):
+@parametrize_trigger("absent_count", 1, 2, "3 notices could all be false, so nobody else signs one")
+def test_slot_ends_although_three_disks_are_lost_in_it_and_members_are_absent(absent_count):
     network = CheckedNetwork(MEMBER_COUNT, seed=1)
     session_id = network.open_session()
     head_number = network.get_engine(0).chain.head.number
-    stop_dropping = lose_disks_in_undecided_slot(network, session_id, lost_disk_count)
-    network.simulation.crash(ABSENT_MEMBER)
+    stop_dropping = lose_disks_in_undecided_slot(network, session_id, 3)
+    for member in range(absent_count):
+        network.simulation.crash(ABSENT_MEMBER - member)
     stop_dropping()
     network.simulation.run_for(150)
     assert network.get_engine(0).chain.next_slot_number > head_number
@@ -100,18 +101,3 @@ def test_lost_session_with_a_finished_replacement_is_not_announced_again(is_late
         network.run_for(10)
         wait_until_recovered(network)
     assert not list_open_sessions(network)
-
-
-@parametrize_trigger("is_stopped", False, True, "an admitted session needs a second confirmation, as lost")
-def test_lost_session_ends_once_every_member_has_confirmed_the_gap(is_stopped):
-    network = Network()
-    network.submit_inputs(session_id := network.announce_session("first"))
-    restore_backups(network, create_backups(network, RESTORED_MEMBERS))
-    network.run_for(30)
-    if is_stopped:
-        network.crash(1)
-    network.restart(INTACT_MEMBER)
-    network.run_for(30)
-    chain = network.get_member(0).engines[0].chain
-    require_condition(chain.succession.gap.is_confirmed, "the gap is unconfirmed")
-    assert network.find_status(0, session_id).is_final

@@ -524,3 +524,18 @@ def test_backups_from_random_instants_recover(seed):
 @pytest.mark.parametrize("seed", range(3))
 def test_backups_from_random_instants_recover_before_any_announcement(seed):
     run_random_restore(seed, is_renewed=False)
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_lost_session_ends_once_every_member_has_confirmed_the_gap(is_stopped):
+    network = Network()
+    network.submit_inputs(session_id := network.announce_session("first"))
+    restore_backups(network, create_backups(network, RESTORED_MEMBERS))
+    network.run_for(30)
+    if is_stopped:
+        network.crash(1)
+    network.restart(INTACT_MEMBER)
+    network.run_for(30)
+    chain = network.get_member(0).engines[0].chain
+    assert chain.succession.gap.is_confirmed
+    assert network.find_status(0, session_id).is_final

@@ -114,9 +114,7 @@ class Chain:
         parts = PartLoader(services.roster, registry, histories, history_exchange)
         self.sessions = AdmittedSessions(services, registry, parts, self.pipeline, self.queue_update)
         self.pool = CertificatePool(services, self.sessions, self._handle_certificate)
-        self.abstentions = Abstentions(
-            services, self.sessions, self.pool, self.pipeline.entry.registers.holders
-        )
+        self.abstentions = Abstentions(services, self.sessions, self.pool, self.pipeline.entry)
         self.others = OtherChains(services, self.queue_update)
         self.reopening = GapReopening(services, self.queue_update)
         self.loss_confirmations = LossConfirmations(
@@ -124,11 +122,13 @@ class Chain:
             self._find_undecided_sessions,
             self.others.find_expelled_mask,
             self.reopening,
+            self._may_have_forgotten_manifest,
             self.queue_update,
         )
         self.skips = SlotSkips(
             services,
             lambda: self.eligibility.slot_number,
+            self._get_head_active_seconds,
             lambda: self.pipeline.entry.registers.is_disk_unverified,
             self._skip_slots,
         )
@@ -195,8 +195,7 @@ class Chain:
     @property
     def is_head_missing_own_vote(self) -> bool:
         """Whether the head has been undecided for `MAX_LAG_SECONDS`, and this member cannot vote in it."""
-        active_seconds = self._services.host.get_monotonic_seconds() - self._head_active_at_seconds
-        return active_seconds > MAX_LAG_SECONDS and not self.head.context.can_vote()
+        return self._get_head_active_seconds() > MAX_LAG_SECONDS and not self.head.context.can_vote()
 
     @property
     def unfinished_slot_number(self) -> int:
@@ -390,6 +389,9 @@ class Chain:
             self._is_update_queued = True
             self._services.job_queue.add_job(UPDATE_PRIORITY, self._run_update)
 
+    def _get_head_active_seconds(self) -> float:
+        return self._services.host.get_monotonic_seconds() - self._head_active_at_seconds
+
     def _awaits_admission(self, session_id: bytes) -> bool:
         return session_id in self._registry.unfinished and session_id not in self.sessions.states
 
@@ -411,6 +413,17 @@ class Chain:
             and session_id in self._registry.unfinished
         )
         return UndecidedSessions(NO_GAP, tuple(sorted(lost_ids)))
+
+    def _may_have_forgotten_manifest(self, session_id: bytes) -> bool:
+        """Return whether the lost session's abstentions may stem from a joint restore without a gap."""
+        if (admission := self.head.agreement.rules.admissions.get(session_id)) is None:
+            return True
+        gap = self.succession.gap
+        is_confirmed = gap is not None and gap.is_confirmed and admission.slot_number < gap.slot_number
+        return not (
+            is_confirmed
+            or self.abstentions.is_session_lost(session_id, admission.slot_number, is_bounded=True)
+        )
 
     def _is_in_unconfirmed_gap(self, number: int) -> bool:
         gap = self.succession.unconfirmed_gap
@@ -530,7 +543,10 @@ class Chain:
         slot.apply_decision(decision, value)
         if number >= self.next_slot_number:
             # After a joint restore, a slot can get a new proposal although a later backup has its decision.
-            is_observed = bool(slot.agreement.proposed_views) and not is_adopted
+            # The neighbors also replay a slot that they still serve, so a replaced disk must have caught up.
+            is_observed = (
+                bool(slot.agreement.proposed_views) and not is_adopted and self.reopening.check_disk()
+            )
             self.pipeline.entry.handle_decision(number, is_observed)
             self.skips.handle_decision(number, is_observed)
             self.next_slot_number, self._latest_value = number + 1, value

@@ -79,11 +79,10 @@ class GapReopening(Component):
 
     def accept_outcome(self, peer: int, outcome: Outcome, store_outcome: Callback) -> bool:
         """Return whether the verified `outcome` is final. If not, a later round may call `store_outcome`."""
-        self._check_catch_up()
         gap, session_id = self._gap, outcome.progress.session_id
         slot_number = find_slot_number(self.services.roster, outcome.certificate.consensus_id)
         if gap is None or slot_number is None or not _may_be_skipped(gap, slot_number):
-            if self._is_disk_current():
+            if self.check_disk():
                 return True
         elif slot_number >= gap.first_skipped_number and self.accept_evidence(session_id, store_outcome):
             return True
@@ -104,8 +103,16 @@ class GapReopening(Component):
         self._deferred_jobs.pop(session_id, None)
         self._outcome_digests.pop(session_id, None)
 
+    def check_disk(self) -> bool:
+        """Return whether this disk was not replaced, or has had its neighbors' decisions since."""
+        if not self._has_caught_up and self.has_all_decisions():
+            self._has_caught_up = True
+            if self._outcome_digests:
+                self.on_acceptance()
+        return self._is_disk_current()
+
     def handle_round(self) -> None:
-        self._check_catch_up()
+        self.check_disk()
         if self._deferred_jobs and self.services.host.get_monotonic_seconds() >= self._request_at_seconds:
             self._request_round()
         if self.is_requested and (slot_number := _get_round_slot_number(self._gap)) is not None:
@@ -113,12 +120,6 @@ class GapReopening(Component):
 
     def _is_disk_current(self) -> bool:
         return self._has_caught_up or not self.services.rollback_detector.is_disk_replaced
-
-    def _check_catch_up(self) -> None:
-        if not self._has_caught_up and self.has_all_decisions():
-            self._has_caught_up = True
-            if self._outcome_digests:
-                self.on_acceptance()
 
     def _handle_durable_round(self, gap: Gap | None) -> None:
         if _get_round_slot_number(gap) != _get_round_slot_number(self._gap):

@@ -3,6 +3,8 @@
 Members that were restored together can have forgotten a result, and the votes that decided its manifest.
 Their quorum would then refuse or open a session whose result an absent member has published. No rule tells a
 late member from a lost one, so none may be missing, unless a later roster version has expelled it.
+If the chain cannot have forked, absent members are awaited only for `ABSENCE_TIMEOUT_SECONDS`. That lets the
+present ones note the loss, which their alerts need.
 
 A member signs the digest of all sessions that need a confirmation in its view: every unconsumed one after
 skipped slots, and otherwise the lost ones. A member that has a decision or a result offers it by the ordinary
@@ -25,6 +27,7 @@ from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
 from peermean.protocol.services import Services
 
 NO_GAP = -1
+ABSENCE_TIMEOUT_SECONDS = 3 * MAX_LAG_SECONDS
 _SIGNED_PREFIX = "confirmed-session/"
 """The ID of an unfinished session that this member has confirmed follows."""
 
@@ -55,6 +58,7 @@ class LossConfirmations(SignatureFlood):
         find_sessions: Callable[[], UndecidedSessions],
         find_expelled_mask: Callable[[], MemberMask],
         reopening: GapReopening,
+        needs_every_member: Callable[[bytes], bool],
         on_confirmed: Callback,
     ) -> None:
         super().__init__(services)
@@ -62,6 +66,9 @@ class LossConfirmations(SignatureFlood):
         self._find_expelled_mask = find_expelled_mask
         self._on_confirmed = on_confirmed
         self._reopening = reopening
+        self._needs_every_member = needs_every_member
+        self._overdue_ids: tuple[bytes, ...] = ()
+        """The lost sessions that await no further confirmation."""
         self._changed_at_seconds = math.inf
         self._is_complete = False
         self._sessions = UndecidedSessions(NO_GAP, ())
@@ -76,8 +83,9 @@ class LossConfirmations(SignatureFlood):
 
     def list_confirmed_ids(self, round_slot_number: int) -> tuple[bytes, ...]:
         """Return the sessions that every member has confirmed in that round, or as lost for `NO_GAP`."""
-        is_confirmed = self._is_complete and self._sessions.round_slot_number == round_slot_number
-        return self._sessions.session_ids if is_confirmed else ()
+        if self._sessions.round_slot_number != round_slot_number:
+            return ()
+        return self._sessions.session_ids if self._is_complete else self._overdue_ids
 
     def list_missing_members(self, session_id: bytes) -> list[int]:
         """Return the members whose confirmation the session awaits."""
@@ -87,6 +95,12 @@ class LossConfirmations(SignatureFlood):
         names = format_member_names(self.services.roster, missing_members)
         condition = f"once every node has confirmed that it has no result; that is missing from {names}"
         if self._sessions.round_slot_number == NO_GAP:
+            if not any(map(self._needs_every_member, self._sessions.session_ids)):
+                return (
+                    "too many holders have lost or restored their disks, so it cannot finish. It is refused "
+                    f"within {ABSENCE_TIMEOUT_SECONDS:.0f} s, or once the confirmation arrives that is "
+                    f"missing from {names}."
+                )
             return (
                 "too many holders have lost or restored their disks, so it cannot finish. It is refused "
                 f"{condition}. Start those nodes. Its organizer should cancel it only if no member has ever "
@@ -105,6 +119,7 @@ class LossConfirmations(SignatureFlood):
         now_seconds = self.services.host.get_monotonic_seconds()
         if (sessions := self._find_sessions()) != self._sessions:
             self._sessions, self._is_complete, self._changed_at_seconds = sessions, False, now_seconds
+        self._update_overdue_sessions(now_seconds >= self._changed_at_seconds + ABSENCE_TIMEOUT_SECONDS)
         self._set_statement(compute_digest("lost sessions", self.services.roster.roster_id, sessions))
         if sessions.session_ids:
             for session_id in filterfalse(self.has_signed, sessions.session_ids):
@@ -117,6 +132,13 @@ class LossConfirmations(SignatureFlood):
                 self._reopening.is_accepting = False
                 self._sign_statement()
             self._handle_new_signatures()  # A missing member may have been expelled.
+
+    def _update_overdue_sessions(self, has_timed_out: bool) -> None:
+        is_overdue = has_timed_out and self._sessions.round_slot_number == NO_GAP
+        session_ids = self._sessions.session_ids if is_overdue else ()
+        if (overdue_ids := tuple(filterfalse(self._needs_every_member, session_ids))) != self._overdue_ids:
+            self._overdue_ids = overdue_ids
+            self._on_confirmed()
 
     def _handle_new_signatures(self) -> None:
         if not (self._is_complete or self._list_unsigned_members()):

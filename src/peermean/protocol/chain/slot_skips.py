@@ -17,6 +17,9 @@ are no quorum. Cheaters cannot forge one, and need as many lost disks as it take
 
 Members without a bound can form a quorum that has forgotten everything. They therefore withhold their votes
 for `NOTICE_TIMEOUT_SECONDS` after their notice. If no certificate forms, they are too few for such a quorum.
+
+Fewer notices can block a slot together with absent members. So every member signs one once the slot has
+stalled for `STALL_TIMEOUT_SECONDS` with more notices than the cheaters can sign.
 """
 
 import math
@@ -31,12 +34,14 @@ from peermean.protocol.chain.signature_flood import NeighborState, SignatureFloo
 from peermean.protocol.components.component import FrameHandlers
 from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.core.step import Callback
-from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
+from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, OUTAGE_SECONDS
 from peermean.protocol.services import Services
 
 SKIP_STRIDE = 2**32
 NOTICE_TIMEOUT_SECONDS = 3 * MAX_LAG_SECONDS
 """For the notices to cross the graph, at one hop per idle round."""
+STALL_TIMEOUT_SECONDS = OUTAGE_SECONDS
+"""After a skip the earlier sessions need every member, so a short absence must not cause one."""
 _CERTIFICATE_KEY = "skip-certificate"
 _UNBOUNDED_KEY = "unbounded-loss"
 """Present from the check of a replaced disk without a bound, until a decision is known to be later."""
@@ -65,6 +70,7 @@ class SlotSkips(SignatureFlood):
         self,
         services: Services,
         get_head_number: Callable[[], int],
+        get_head_active_seconds: Callable[[], float],
         is_disk_unverified: Callable[[], bool],
         on_certificate: Callback,
     ) -> None:
@@ -72,6 +78,7 @@ class SlotSkips(SignatureFlood):
         self.is_caught_up: Callable[[], bool] = bool
         """The lifecycle replaces it."""
         self._get_head_number = get_head_number
+        self._get_head_active_seconds = get_head_active_seconds
         self._is_disk_unverified = is_disk_unverified
         self._on_certificate = on_certificate
         self._threshold = services.roster.member_count - services.roster.quorum + 1
@@ -130,7 +137,10 @@ class SlotSkips(SignatureFlood):
         if slot_number != self._slot_number:
             self._slot_number, self._signed_at_seconds = slot_number, math.inf
             self._set_statement(self._compute_statement(slot_number))
-        is_lost = witnesses.is_state_lost(slot_number)
+        is_lost = witnesses.is_state_lost(slot_number) or (
+            len(self._signatures) > self.services.roster.byzantine_bound
+            and self._get_head_active_seconds() > STALL_TIMEOUT_SECONDS
+        )
         if witnesses.can_vote and (is_lost or self._is_loss_unbounded()) and self.is_caught_up():
             self._signed_at_seconds = min(self._signed_at_seconds, self.services.host.get_monotonic_seconds())
             self._sign_statement()

@@ -27,6 +27,10 @@ class StaleSessions:
         """The sessions that this process has frozen before it knew whether its disk is current."""
         context.services.rollback_detector.check_listeners.append(self._handle_disk_check)
 
+    def is_stale(self, admission_slot_number: int) -> bool:
+        stored = self._host.read(_FIRST_SLOT_KEY)
+        return stored is not None and (not stored or admission_slot_number < int(stored))
+
     def handle_observed_slot(self, slot_number: int) -> None:
         if not self._first_observed_slot:
             self._first_observed_slot = b"%d" % slot_number
@@ -51,8 +55,7 @@ class StaleSessions:
             self._abstain_if_stale(sorted(self._frozen_ids & self._context.sessions.keys()))
 
     def _abstain_if_stale(self, session_ids: list[bytes]) -> None:
-        if (stored := self._host.read(_FIRST_SLOT_KEY)) is not None:
-            sessions = self._context.sessions
-            stale_ids = [key for key in session_ids if not stored or sessions[key].slot_number < int(stored)]
+        sessions = self._context.sessions
+        if stale_ids := [key for key in session_ids if self.is_stale(sessions[key].slot_number)]:
             for holder in self._registers.holders.values():
                 apply_writes(self._host, holder.abstain_from_sessions(stale_ids))

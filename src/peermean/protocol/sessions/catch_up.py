@@ -106,6 +106,10 @@ class CatchUp:
             and self._registry.is_filled_by_pending(organizer, self._chain.list_consumed_sequences(organizer))
         )
 
+    def lacks_reported_announcement(self, organizer: int) -> bool:
+        """Return whether any neighbor has reported more announcements. A cheater can claim that."""
+        return bool(self._list_peers_ahead(organizer))
+
     def predates_upgrade(self, session_id: bytes) -> bool:
         """Return whether F + 1 neighbors, of which one is honest, take inputs for the outdated session."""
         inventories = self.peer_inventories.values()
