@@ -14,7 +14,6 @@ All times are monotonic, because this member's stalls show the load too.
 """
 
 import math
-import statistics
 from collections import deque
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
@@ -88,7 +87,8 @@ class EntryLoad:
         is_series = self._was_slow and (self._has_overlap or self._had_overlap)
         if not is_series or self._admitted_at_seconds <= self._started_at_seconds:
             return False
-        if statistics.median_high(self._peer_durations) < MIN_PEER_SHARE * self.queue_seconds:
+        median_seconds = sorted(self._peer_durations)[len(self._peer_durations) // 2]
+        if median_seconds < MIN_PEER_SHARE * self.queue_seconds:
             return False
         pause_seconds = min(PAUSE_FACTOR * self.queue_seconds, MAX_PACING_SECONDS)
         return self._get_seconds() < self._ended_at_seconds + pause_seconds
