@@ -86,3 +86,10 @@ def test_two_gateways_cannot_forge_the_age_of_a_session(false_age_seconds):
     ages = [false_age_seconds] * 2 + [100, 101, 102]
     pages = [ListedPage(SESSIONS[:1], False, {SESSIONS[0].id: age}) for age in ages]
     assert 100 <= merge_pages(pages).age_seconds[SESSIONS[0].id] <= 102
+
+
+@pytest.mark.parametrize(("refusal_count", "expected"), [(1, "running"), (2, "running"), (3, "refused")])
+def test_two_gateways_cannot_present_a_forgotten_result(refusal_count, expected):
+    statuses = ["done"] * 2 + ["refused"] * refusal_count + ["delayed"] * (3 - refusal_count)
+    pages = [ListedPage([replace(SESSIONS[0], status=status)], False) for status in statuses]
+    assert merge_pages(pages).sessions[0].status == expected

@@ -345,3 +345,14 @@ def test_session_whose_offsets_would_exceed_a_frame_is_refused():
         _check_offset_size(roster, spec)
     length = Plan(spec, MAX_MEMBER_COUNT, 5, b"", 0).layout.length
     assert MAX_FULL_LENGTH_INDEX_COUNT * ELEMENT_SIZE * length + OFFSET_HEADER_BYTES < MAX_ASSEMBLED_BYTES
+
+
+def test_result_is_rejected_if_the_gateways_have_refused_its_session():
+    network = LightSimulation(12, 1, seed=1)
+    network.finish_session(session_id := network.open_session("1", range(12)))
+    outcome, member = network.nodes[0].engine.owner.get_outcome(session_id), network.light_members[0]
+    record, engine = network.start_process(member, session_id), network.get_light_engine(member)
+    with pytest.raises(ProtocolViolationError, match="contradicts"):
+        engine.add_outcome(record, outcome, status="refused")
+    engine.add_outcome(record, outcome, status="done")
+    assert record.finished_at is not None

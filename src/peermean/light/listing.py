@@ -118,8 +118,7 @@ def list_claims(page: ListedPage) -> set[tuple[object, ...]]:
 def merge_pages(pages: Sequence[ListedPage]) -> ListedPage:
     """Return each session that an honest gateway lists, in a state and with an age that one has reached.
 
-    Only its outcome proves whether a final session is done or refused. Raise UnavailableError if `pages` are
-    too few to tell a hidden session from an invented one.
+    Raise UnavailableError if `pages` are too few to tell a hidden session from an invented one.
     """
     claims: defaultdict[tuple[object, ...], dict[int, tuple[int, SessionInfo]]] = defaultdict(dict)
     for page_index, page in enumerate(pages):
@@ -151,6 +150,11 @@ def _get_identity(session: SessionInfo) -> tuple[object, ...]:
 def _select_state(states: list[SessionInfo]) -> SessionInfo:
     rank = sorted((_STATUS_RANKS[item.status] for item in states), reverse=True)[FAULT_BOUND]
     candidates = [item for item in states if _STATUS_RANKS[item.status] == rank]
+    statuses = [item.status for item in candidates]
+    if rank == _STATUS_RANKS["done"] and max(map(statuses.count, statuses)) <= FAULT_BOUND:
+        return copy_public_state(replace(candidates[0], status="running", finished_at=None))
+    if rank == _STATUS_RANKS["done"]:
+        candidates = [item for item in candidates if statuses.count(item.status) > FAULT_BOUND]
     verdicts = [(item.status, item.reason) for item in candidates]
     verdict = max(verdicts, key=verdicts.count)
     return copy_public_state(candidates[verdicts.index(verdict)], verdicts.count(verdict) > FAULT_BOUND)

@@ -137,7 +137,7 @@ class LightSessions:
         session = await self._find_session(session_id)
         if not session.info.is_final:
             raise ConflictError(f"session {session_id} is {session.info.status}, and has no result yet")
-        return session.engine.roster, await self._fetch_outcome(session.engine, session.record)
+        return session.engine.roster, await self._fetch_outcome(session.engine, session.record, session.info)
 
     async def compute_contribution(self, session_id: str) -> ContributionReport:
         roster, outcome = await self.get_outcome(session_id)
@@ -182,7 +182,7 @@ class LightSessions:
                 results[session_id] = error
 
         if prepared:
-            await record_request(self._store, self._gateways, self._rosters.list_gateways())
+            await record_request(self._store, self._gateways, self._rosters)
         await asyncio.gather(*(write_input(key, *item) for key, item in prepared.items()))
         return {upload.session_id: results[upload.session_id] for upload in uploads}
 
@@ -206,7 +206,7 @@ class LightSessions:
             return session.info
         self._requests.check_order(session_id, start_time)
         await self._open_session(session)
-        await record_request(self._store, self._gateways, self._rosters.list_gateways())
+        await record_request(self._store, self._gateways, self._rosters)
         await self._write_request(session, partial(session.engine.withdraw_input, session.record), start_time)
         return (await self._load_session(session.info)).info
 
@@ -277,7 +277,7 @@ class LightSessions:
                 self._requests.delete_request(session_id)
 
     async def _check_state_copies(self) -> None:
-        await check_state_copies(self._store, self._gateways, self._rosters.list_gateways())
+        await check_state_copies(self._store, self._gateways, self._rosters)
 
     async def _find_session(self, session_id: str) -> _Session:
         for info in (await self._lister.poll_sessions(SessionListQuery(id_prefix=session_id[:64]))).sessions:
@@ -306,7 +306,7 @@ class LightSessions:
         session_id = bytes.fromhex(info.id)
         record = engine.registry.get_record(session_id) or await self._fetch_announcement(engine, session_id)
         if info.is_final and record.finished_at is None:
-            await self._fetch_outcome(engine, record)
+            await self._fetch_outcome(engine, record, info)
         if record.finished_at is not None:
             status = "refused" if record.refusal else "done"
             info = replace(info, status=status, reason=record.refusal, phase="finished")
@@ -328,13 +328,13 @@ class LightSessions:
             light.AnnouncementQuery(session_id), add_announcement, "announcement"
         )
 
-    async def _fetch_outcome(self, engine: LightEngine, record: SessionRecord) -> bytes:
+    async def _fetch_outcome(self, engine: LightEngine, record: SessionRecord, info: SessionInfo) -> bytes:
         session_id = record.session_id.hex()
         if self._requests.has_request(session_id):
             await self._check_state_copies()
 
         def add_outcome(outcome: bytes) -> bytes:
-            engine.add_outcome(record, outcome, self._requests.may_be_outdated(session_id))
+            engine.add_outcome(record, outcome, self._requests.may_be_outdated(session_id), info.status)
             self._requests.delete_request(session_id)
             return outcome
 

@@ -90,10 +90,10 @@ class SimulatedMember(EngineSet):
             self._host.abort()
 
     def has_jobs(self) -> bool:
-        return any(engine.has_jobs() for engine in self.engines)
+        return any(engine.has_jobs() for engine in self.polled_engines)
 
     def run_job(self) -> bool:
-        return sum(engine.run_job() for engine in self.engines) > 0
+        return sum(engine.run_job() for engine in list(self.polled_engines)) > 0
 
     def receive_frames(self, sender: int, frames: Iterable[bytes]) -> None:
         identity = self._simulation.identities[sender]
@@ -128,6 +128,7 @@ class SimulatedMember(EngineSet):
 
     def _run_round(self) -> None:
         self.roster_exchange.handle_round()
+        self.prune_polled_engines()
         if rejected := self.find_rejected_roster():
             directory = self._simulation.roster_directories[self._address]
             del directory[directory.index(rejected) :]

@@ -6,7 +6,9 @@ A write is lost in a crash unless its commit had completed.
 import gc
 import pickle
 import random
+import sys
 import time
+from bisect import bisect_left, insort
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -63,6 +65,7 @@ class SimulatedHost:
         self._simulation = simulation
         self._node = node
         self._records = {key: value for key, value in node.disk.items() if value != DAMAGED_VALUE}
+        self._sorted_keys = sorted(self._records)
         self._lost_keys = node.disk.keys() - self._records.keys()
         self._changes: dict[str, bytes | None] = {}
         self._waiters: list[Callback] = []
@@ -86,6 +89,8 @@ class SimulatedHost:
     def write(self, key: str, value: bytes) -> None:
         self.write_count += 1
         self._lost_keys.discard(key)
+        if key not in self._records:
+            insort(self._sorted_keys, key)
         self._records[key] = self._changes[key] = bytes(value)
         for listener in self._simulation.write_listeners:
             listener(self._node.index, key)
@@ -95,7 +100,8 @@ class SimulatedHost:
     def delete_prefix(self, prefix: str) -> None:
         for key in self.list_keys(prefix) + self.list_lost_keys(prefix):
             self.write_count += 1
-            self._records.pop(key, None)
+            if self._records.pop(key, None) is not None:
+                del self._sorted_keys[bisect_left(self._sorted_keys, key)]
             self._lost_keys.discard(key)
             self._changes[key] = None
         self._schedule_commit()
@@ -106,7 +112,8 @@ class SimulatedHost:
 
     def list_keys(self, prefix: str) -> list[str]:
         self._node.check_access("list", prefix)
-        return sorted(key for key in self._records if key.startswith(prefix))
+        keys = self._sorted_keys
+        return keys[bisect_left(keys, prefix) : bisect_left(keys, prefix + chr(sys.maxunicode))]
 
     def list_recent_keys(self, prefix: str) -> list[str]:
         return self.list_keys(prefix)

@@ -118,3 +118,15 @@ def test_returning_holder_accuses_nobody_before_it_has_the_newest_roster(is_rota
     stop_dropping()
     network.wait_for_version(2)
     assert not network.find_status(holder, session_id).observations
+
+
+def test_new_key_requests_the_admission_of_an_older_session():
+    network = Network()
+    network.announce_session("1")
+    network.run_for(1)
+    session_id = network.announce_session("2")
+    network.run_for(1)
+    change_key(network, MEMBER, is_rotation=False)
+    wait_for_session(network, MEMBER, session_id)
+    network.wait_for_acknowledgement(network.start_input(MEMBER, session_id))
+    assert network.sum_counter("protocol_violations") == 0

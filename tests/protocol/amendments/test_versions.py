@@ -223,3 +223,18 @@ def test_version_is_retired_after_its_last_session_and_still_serves_its_results(
     assert network.list_indexes(network.wait_for_result(session_id, MEMBERS).counted) == MEMBERS
     network.run_for(30)
     assert count_version_frames(network, network.roster, 60) == 0
+
+
+def test_retired_chains_are_not_polled_and_still_serve_a_lost_disk():
+    network = Network()
+    network.submit_inputs(session_id := network.announce_session("1"))
+    network.finish_session(session_id)
+    for index in range(4):
+        network.amend_roster(policy={"minimum_inputs": 2 + index})
+        network.run_for(10)
+    members = list(map(network.get_member, MEMBERS))
+    assert all(member.polled_engines == member.engines[-1:] for member in members)
+    network.crash(5)
+    network.nodes[5].disk = {}
+    network.restart(5)
+    network.wait_until_ended(session_id, [5])

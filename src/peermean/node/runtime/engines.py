@@ -132,6 +132,7 @@ class EngineGroup(EngineSet):
         self.peer_requests = PeerRequests(self.transport, self._is_current_member)
         self.session_log = SessionLog()
         self.scheduler = Scheduler(self._flush_batches, store)
+        self.scheduler.sources = self.polled_engines
         self.store = store
         self._solver = SolverWorker()
         self._versions_by_tag: dict[bytes, RosterEngine] = {}
@@ -266,7 +267,6 @@ class EngineGroup(EngineSet):
         engine.owner.input_listeners.append(partial(self._handle_input_change, version))
         self.versions.append(version)
         self._versions_by_tag[get_roster_tag(roster)] = version
-        self.scheduler.sources.append(engine)
         engine.start()
         self.scheduler.wake()
         logger.info("roster version started", extra={"version": roster.version})

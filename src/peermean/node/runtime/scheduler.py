@@ -8,7 +8,7 @@ import asyncio
 import logging
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Protocol, TypeVarTuple
 
 from peermean.protocol.core.job_guard import AbortHistory, JobGuard
@@ -60,7 +60,7 @@ class Scheduler:
 
     def __init__(self, on_slice_end: Callable[[], None], store: Store) -> None:
         self.guard = JobGuard(store, AbortHistory(time.monotonic), StorageError, self._record_failure)
-        self.sources: list[JobSource] = []
+        self.sources: Sequence[JobSource] = []
         self._store = store
         self._flushed_at_seconds = self._committed_at_seconds = self._waiting_since_seconds = 0.0
         self._on_slice_end = on_slice_end

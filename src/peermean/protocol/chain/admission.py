@@ -14,9 +14,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 
 from peermean.crypto.hashing import compute_digest
-from peermean.crypto.signatures import verify_signature
-from peermean.decoding import ProtocolViolationError
-from peermean.membership.roster import Roster
+from peermean.decoding import UnknownKeyError
 from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.core.step import Callback
@@ -31,13 +29,6 @@ class AdmissionRequest(BaseFrame, tag=160, frozen=True):
     session_id: bytes
     member: int
     signature: bytes
-
-    def verify(self, roster: Roster) -> None:
-        """Raise ProtocolViolationError unless `member` has signed the request."""
-        if not 0 <= self.member < roster.total_member_count or not verify_signature(
-            roster.all_members[self.member].signing_key, _compute_statement(self.session_id), self.signature
-        ):
-            raise ProtocolViolationError("the request for an admission is not signed by its member")
 
 
 class OpenSessions:
@@ -79,7 +70,12 @@ class AdmissionRequests(Component):
         return {AdmissionRequest: self._handle_request}
 
     def verify_request(self, request: AdmissionRequest) -> None:
-        request.verify(self.services.roster)
+        """Raise ProtocolViolationError unless its member has signed it, possibly with a later key."""
+        roster, statement = self.services.roster, _compute_statement(request.session_id)
+        if not 0 <= request.member < roster.total_member_count or not self.services.lineage.verify_any_key(
+            roster, request.member, statement, request.signature
+        ):
+            raise UnknownKeyError("the request for an admission is not signed by its member")
 
     def request_admission(self, session_id: bytes) -> None:
         if session_id not in self.requests:

@@ -378,7 +378,7 @@ class SlotRules:
         if len(requested_ids & {item.session_id for item in agenda.participants}) != len(agenda.requests):
             raise ProtocolViolationError("the agenda has a request that no admission uses")
         for request in agenda.requests:
-            request.verify(self._roster)
+            self._requests.verify_request(request)
         for certificate in agenda.certificates:
             self.pool.verify_certificate(certificate)
 

@@ -10,6 +10,8 @@ from peermean.protocol.core.step import Callback
 
 class JobQueue:
     def __init__(self) -> None:
+        self.on_first_job: Callable[[], object] = bool
+        """Called when the empty queue gets a job."""
         self._queues: dict[int, deque[Callback]] = {}
         self._priorities: list[int] = []
 
@@ -17,6 +19,8 @@ class JobQueue:
         """Queue `job`. A lower `priority` runs first."""
         queue = self._queues.get(priority)
         if queue is None:
+            if not self._priorities:
+                self.on_first_job()
             queue = self._queues[priority] = deque()
             heapq.heappush(self._priorities, priority)
         queue.append(job)

@@ -1,6 +1,7 @@
 """The engines of one member: one for each chain whose first roster version lists it."""
 
 from abc import ABC, abstractmethod
+from functools import partial
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
@@ -25,6 +26,8 @@ class EngineSet(ABC):
         self.roster_exchange = RosterExchange(identity.name, self.lineage, self._send_roster_frame)
         self.engines: list[Engine] = []
         """Oldest first."""
+        self.polled_engines: list[Engine] = []
+        """Those that may have a job. The environment polls them after each event, so retired ones leave."""
         self.latest_roster: Roster | None = None
         """The newest version that `start_engines` has seen."""
         self._identity = identity
@@ -108,9 +111,19 @@ class EngineSet(ABC):
                 self._follow_newest_version(engine)
             if (identity := self._find_identity(roster)) is not None:
                 self._start_engine(roster, identity, is_new_member)
+        self.prune_polled_engines()
         for engine in self.engines:  # A rejected file has left a summary that ends before its chain does.
             for version in range(engine.services.roster.version, _get_last_version(engine)):
                 self.lineage.summaries.delete_summary(engine.services.host, version)
+
+    def prune_polled_engines(self) -> None:
+        self.polled_engines[:] = [
+            item for item in self.polled_engines if item.has_jobs() or not item.is_retired
+        ]
+
+    def _poll_engine(self, engine: Engine) -> None:
+        if engine not in self.polled_engines:
+            self.polled_engines.append(engine)
 
     def _follow_newest_version(self, engine: Engine) -> None:
         if self.lineage.find_next_chain_version(engine.services.roster.version) is not None:
@@ -146,6 +159,8 @@ class EngineSet(ABC):
             if is_first_run and next_version == roster.version:
                 previous.services.vote_witnesses.hand_over(engine.services.vote_witnesses)
         self.engines.append(engine)
+        self.polled_engines.append(engine)
+        engine.services.job_queue.on_first_job = partial(self._poll_engine, engine)
         self._follow_newest_version(engine)
         self._run_engine(engine, is_first_run)
 

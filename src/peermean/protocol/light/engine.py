@@ -242,14 +242,20 @@ class LightEngine:
             return "committed" if record.is_counted else "none"
         return self.entry.reader.get_input_state(record.session_id).value
 
-    def add_outcome(self, record: SessionRecord, outcome: bytes, may_be_outdated: bool = False) -> None:
+    def add_outcome(
+        self, record: SessionRecord, outcome: bytes, may_be_outdated: bool = False, status: str | None = None
+    ) -> None:
         """Verify `outcome`, and settle the locks and the exposure of the session, once.
 
         With `may_be_outdated`, another copy of the store may have replaced the stored request.
+        `status` is the final one on which the gateways agree. After a joint restore, a cheater may have a
+        valid result of a session that the others have forgotten and refused.
         """
         verified, own_index = verify_outcome(self.roster, outcome), self.services.own_index
         if verified.session_id != record.session_id:
             raise ProtocolViolationError("the outcome belongs to another session")
+        if status not in (None, "done" if verified.refusal is None else "refused"):
+            raise ProtocolViolationError(f"the outcome contradicts the session's status {status}")
         if record.finished_at is not None:
             return
         if verified.refusal is None:
