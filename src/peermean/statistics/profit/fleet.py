@@ -32,6 +32,8 @@ MAX_FLEET_LANE_COUNT = 50_000
 _CAPACITY_SCALE, _BALANCE_SCALE = 0.03, 0.05
 _DIFFERENCE_STEP = 1e-4
 """The relative change of a lane's loads over which a `LinkedCost` is differentiated."""
+_CHORD_COUNT, _CONVEXITY_TOLERANCE = 16, 1e-6
+"""The tolerance is relative to the function's values, which may come from an iterative solver."""
 _STARTING_SHARE = 0.25
 """Of the marginal linked costs at today's loads. Higher prices relieve them, so the full ones overshoot."""
 
@@ -147,6 +149,7 @@ class Fleet(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
         linked_costs = self.compute_marginal_costs(volumes)
         if linked_cost is not None:
             linked_costs += differentiate_cost(linked_cost, volumes)
+            _check_convexity(linked_cost, volumes)
         units = np.clip(self.compute_preferred_prices(_STARTING_SHARE * linked_costs), 0, MAX_AMOUNT)
         units *= spec.scale
         weights = np.maximum(np.rint(volumes * self.columns["elasticity"]), 1)
@@ -185,6 +188,23 @@ def differentiate_cost(linked_cost: LinkedCost, loads: FloatArray | list[float])
     if not np.isfinite(gradient).all():
         raise InvalidInputError("linked_cost is not finite near the loads, which can also be negative")
     return gradient
+
+
+def _check_convexity(linked_cost: LinkedCost, loads: FloatArray) -> None:
+    """Raise InvalidInputError if `linked_cost` at `loads` lies above one of its chords through them.
+
+    The chords change each lane, and then all lanes together, by half. Finitely many cannot prove convexity.
+    """
+    center = float(linked_cost(loads.copy()))
+    unit_vectors = (np.eye(1, len(loads), index)[0] for index in range(len(loads)))
+    signs = np.random.default_rng(0).choice([-1.0, 1.0], (_CHORD_COUNT, len(loads)))
+    for direction in itertools.chain(unit_vectors, [np.ones(len(loads))], signs):
+        ends = [float(linked_cost(loads * (1 + share * direction))) for share in (-0.5, 0.5)]
+        if center - sum(ends) / 2 > _CONVEXITY_TOLERANCE * max(1, abs(center), *map(abs, ends)):
+            raise InvalidInputError(
+                f"linked_cost is not convex: it is {center:g} at today's loads, above the mean of "
+                f"{ends[0]:g} and {ends[1]:g} at equal distances on both sides"
+            )
 
 
 def _check_amount(name: str, value: float, minimum: float, maximum: float = MAX_AMOUNT) -> None:
