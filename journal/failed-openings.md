@@ -56,11 +56,11 @@ Take VC3: 4 of 9 members return from backups that precede the inputs, and the ot
 So the session can end only with a second certificate. Its locks must stay in any case, because its sum may have been opened.
 A restore *before* the manifest accepts [that risk](forgotten-results.md), because every open session would otherwise stall. Here it would save one session's status and no input.
 
-**Moves and lost disks before the close** have no such proof. Two designs were worked out, and neither was built:
+**Moves and lost disks before the close** have no such proof. Two designs were worked out, and neither was kept:
 
 | Design | What stands in the way |
 |---|---|
 | A quorum denies a result. Only the process that made its member's first witnessed record of the slot may deny, so no result vote needs a record | A member that denies and then loses its disk must not vote for the result. So result votes would have to await the disk check, and jointly restored members could never cast one. They do today, and finish sessions that way |
-| A moved holder recovers its shares at its return | A stolen key file then gets its holder's shares at any time, and any holder can make its shard send megabytes. Faults that overlap still stall the opening |
+| A moved holder recovers its shares at its return | A prototype finished the case of `test_unfinished_openings.py`, with 90 recovered shares. With 1 s between the faults instead of 10 s, it stalled at 28 shares. A stolen key file would also get its holder's shares at any time, and any holder could make its shard send megabytes |
 
 The stall of linked prices is [mostly fixed](bugs/lost-disks-stall-prices.md).

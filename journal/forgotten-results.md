@@ -39,11 +39,14 @@ They were compared by argument. Only the last was built.
 `tests/model/engine/reopening_model.py` was written first. It has 3 honest members with any number of rounds, restarts and lost disks, in 654 states. Each of its 6 rules has a counterexample.
 `tests/faults/test_forgotten_results.py` has the empty disk, a result before and after the gap's confirmation, a late outcome and decision, and false requests.
 
+A second reading found a run that the model lacks. An empty disk needs decisions to catch up, and a forgotten cancellation needs only its replayed certificate to end a session. Such a slot's own certificate therefore does not count.
+On 9 node processes, an intact node started 15 s after the 8 restored ones were ready. All had its result 5.0 s after its start, and refused the other session after 11.2 s.
+
 ## Costs and limits
 
 - Members sign 5 s after their list of sessions has last changed, so a refusal after a joint restore comes that much later.
 - A late node's results need one more slot, and so a quorum of their roster version, if its neighbors have signed or restarted. That takes 2 to 10 s more.
 - A replaced disk that has heard from under 5 neighbors downloads each outcome from 3.
 - A cheater can void the confirmations every 10 s without being named. That matters only if the members are never all up together.
-- A light member still takes the first outcome from one gateway. So does an unmarked copy of a disk from before the gap, until a witness exposes it.
+- `session fetch-earlier` takes the first result from one neighbor. So does an unmarked copy of a disk from before the gap, until a witness exposes it.
 - A member that loses its disk again can forget a result that only it had.

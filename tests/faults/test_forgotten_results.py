@@ -8,6 +8,8 @@ from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.protocol.chain.values import Agenda
 from peermean.protocol.core.frames import Finished, OutcomeReply
 from peermean.protocol.core.slots import compute_consensus_id
+from peermean.protocol.instance.certificate import ResultAnnouncement
+from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.testing.engine_adapter import describe_frame
 from tests.open_bugs.support import require_condition
 from tests.protocol.amendments.support import NEW_POLICY, Network
@@ -129,6 +131,32 @@ def test_evidence_that_one_member_gets_after_its_confirmation_is_adopted_in_a_ne
     network.run_for(60)
     assert chain.succession.gap.round_slot_number == chain.succession.gap.slot_number + 1
     assert collect_answers(network, session_id, HONEST_MEMBERS) == {("done", None)}
+
+
+def test_empty_disk_does_not_finish_a_forgotten_slot_with_its_replayed_certificate():
+    """The forgotten slot has cancelled the session, so the certificate needs no sum."""
+    network = Network(len(MEMBERS))
+    network.submit_inputs(session_id := network.announce_session("first"))
+    backups = create_backups(network, MEMBERS)
+    network.run_on_member(0, lambda: network.get_member(0).get_owner(session_id).cancel_session(session_id))
+    network.wait_until_ended(session_id, MEMBERS)
+    network.run_for(3)
+    cheater_disk = dict(network.nodes[CHEATER].disk)
+    certificate = decode_outcome(get_outcome(network, CHEATER, session_id)).certificate
+    restore_backups(network, backups)
+    network.run_for(60)
+    for member in MEMBERS:
+        network.crash(member)
+    restart_on_disk(network, CHEATER, cheater_disk)
+    restart_on_disk(network, TARGET, {})
+    network.run_for(30)
+    (run,) = get_chain(network, TARGET).find_slot(bytes.fromhex(session_id)).runs
+    network.run_on_member(TARGET, lambda: run.dispatch(CHEATER, ResultAnnouncement(CHEATER, certificate)))
+    network.run_for(1)
+    for member in set(HONEST_MEMBERS) - {TARGET}:
+        network.restart(member)
+    network.run_for(60)
+    assert collect_answers(network, session_id, HONEST_MEMBERS) == {("refused", LOST_SESSION_REASON)}
 
 
 def test_false_requests_for_new_rounds_leave_slots_for_an_amendment():

@@ -48,7 +48,9 @@ from peermean.protocol.core.slots import (
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, MAX_LAG_SECONDS
 from peermean.protocol.entry.prekey_store import ChainPosition
+from peermean.protocol.instance.certificate import ResultCertificate
 from peermean.protocol.instance.context import SCRATCH_PREFIX
+from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.lineage.succession import Succession
@@ -156,7 +158,10 @@ class Chain:
         self._counted_members = CountedMembers(
             services.roster, registry, outcomes, self._find_value, self._may_have_voted
         )
-        self._shared = SlotServices(services, self.sessions, router, self._apply_decision, on_result)
+        self._on_result = on_result
+        self._shared = SlotServices(
+            services, self.sessions, router, self._apply_decision, self._handle_result
+        )
         self._latest_value: SlotValue | None = None
         self._head_active_at_seconds = math.inf
         self._close_times: dict[bytes, float] = {}
@@ -539,6 +544,7 @@ class Chain:
         slot = self.slots.get(number) or self._add_slot(number)
         if slot.decided is not None:
             return
+        self.reopening.record_decision(number)
         self._store_decision(number, decision)
         slot.apply_decision(decision, value)
         if number >= self.next_slot_number:
@@ -584,6 +590,14 @@ class Chain:
         if session_id in self._registry.unfinished and (slot := self.find_slot(session_id)):
             self.sessions.mark_summed(session_id)
             slot.context.call_soon(partial(slot.add_totals, session_id, totals))
+
+    def _handle_result(
+        self, progress: SessionProgress, part: SessionPart | None, certificate: ResultCertificate
+    ) -> None:
+        if self.reopening.accept_certificate(
+            certificate, partial(self._handle_result, progress, part, certificate)
+        ):
+            self._on_result(progress, part, certificate)
 
     def _has_decided_fork(self, record: SessionRecord) -> bool:
         """Return whether a decision shows that the consumed sequence number stands for another session."""

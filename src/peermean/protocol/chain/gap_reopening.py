@@ -9,6 +9,7 @@ The chain therefore divides the confirmations into rounds (journal/forgotten-res
 3. Failing that, it requests a new round, which voids all confirmations. The chain decides either that round
    or the gap's confirmation first. A request needs no evidence, because a cheater can also refuse to confirm.
 4. A replaced disk may have signed, and forgotten the gap. So it follows rule 2 until it has caught up.
+   A decision that it has fetched until then may be a skipped one, which ends no session by itself.
 """
 
 import math
@@ -25,6 +26,7 @@ from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.core.slots import find_slot_number
 from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, MAX_LAG_SECONDS
+from peermean.protocol.instance.certificate import ResultCertificate
 from peermean.protocol.lineage.succession import Gap
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.outcome import Outcome
@@ -57,6 +59,9 @@ class GapReopening(Component):
         self._gap: Gap | None = None
         self._has_caught_up = False
         self._round_started_at_seconds = self._request_at_seconds = math.inf
+        self._unchecked_slot_numbers: set[int] = set()
+        """Those whose decision this process has got before it had caught up."""
+        self._catch_up_jobs: list[Callback] = []
         self._deferred_jobs: dict[bytes, Callback] = {}
         """Per session, the adoption of the evidence that awaits the next round."""
         self._outcome_digests: defaultdict[bytes, dict[int, bytes]] = defaultdict(dict)
@@ -99,6 +104,20 @@ class GapReopening(Component):
             self._deferred_jobs[session_id] = adopt_evidence
         return self.is_accepting
 
+    def record_decision(self, slot_number: int) -> None:
+        if not self.check_disk():
+            self._unchecked_slot_numbers.add(slot_number)
+
+    def accept_certificate(self, certificate: ResultCertificate, retry: Callback) -> bool:
+        """Return whether the certificate of an own result run is final. The catch-up may call `retry`."""
+        slot_number = find_slot_number(self.services.roster, certificate.consensus_id)
+        if slot_number is None or slot_number not in self._unchecked_slot_numbers:
+            return True
+        if not self.check_disk():
+            self._catch_up_jobs.append(retry)
+            return False
+        return not (self._gap and _may_be_skipped(self._gap, slot_number))
+
     def remove_session(self, session_id: bytes) -> None:
         self._deferred_jobs.pop(session_id, None)
         self._outcome_digests.pop(session_id, None)
@@ -112,7 +131,8 @@ class GapReopening(Component):
         return self._is_disk_current()
 
     def handle_round(self) -> None:
-        self.check_disk()
+        while self.check_disk() and self._catch_up_jobs:
+            self._catch_up_jobs.pop()()
         if self._deferred_jobs and self.services.host.get_monotonic_seconds() >= self._request_at_seconds:
             self._request_round()
         if self.is_requested and (slot_number := _get_round_slot_number(self._gap)) is not None:
