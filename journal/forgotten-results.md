@@ -48,5 +48,5 @@ On 9 node processes, an intact node started 15 s after the 8 restored ones were 
 - A late node's results need one more slot, and so a quorum of their roster version, if its neighbors have signed or restarted. That takes 2 to 10 s more.
 - A replaced disk that has heard from under 5 neighbors downloads each outcome from 3.
 - A cheater can void the confirmations every 10 s without being named. That matters only if the members are never all up together.
-- `session fetch-earlier` takes the first result from one neighbor. So does an unmarked copy of a disk from before the gap, until a witness exposes it.
+- A light member [needs 3 gateways](bugs/light-forgotten-result.md). `session fetch-earlier` takes the first result from one neighbor. So does an unmarked copy of a disk from before the gap, until a witness exposes it.
 - A member that loses its disk again can forget a result that only it had.

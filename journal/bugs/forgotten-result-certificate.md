@@ -6,7 +6,7 @@
 - **Cause.** A confirmation says only that no honest disk has the manifest. It voids no certificate. `skip_model.py` excludes this state as `is_forgotten`, and without that has a counterexample of 16 steps.
   The model finds no second certificate if one honest disk keeps the decision. It has one restore.
 - **Fix.** Honest full members now [agree](../forgotten-results.md): one that may have confirmed the gap takes such a result only from 3 neighbors, or after the chain has voided the confirmations.
-- **Open.** The cheater's copy still verifies offline, which no rule can prevent unless every open session locks its period for good after a joint restore. That entry has the proof. A light member still takes it from one gateway.
+- **Open.** The cheater's copy still verifies offline, which no rule can prevent unless every open session locks its period for good after a joint restore. That entry has the proof.
 - **Test.** `tests/faults/test_forgotten_results.py`, and expected failures in `tests/open_bugs/test_forgotten_results.py`.
 
 ## Without a cheater

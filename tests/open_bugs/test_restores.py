@@ -13,6 +13,7 @@ from tests.protocol.amendments.test_joint_restores import (
     RESTORED_MEMBERS,
     create_backups,
     forget_amendment,
+    forget_replacement,
     list_open_sessions,
     restore_backups,
     run_session,
@@ -82,21 +83,15 @@ def test_session_ends_although_backups_are_restored_just_after_its_manifest(rest
     assert network.find_status(0, session_id).is_final, network.find_status(0, session_id).reason
 
 
-@parametrize_trigger("is_late", False, True, "the organizer gets the refusal before the replacement")
-def test_lost_session_with_a_finished_replacement_is_not_announced_again(is_late, monkeypatch):
-    network = Network()
-    network.submit_inputs(network.announce_session("first"))
-    backups = create_backups(network, MEMBERS)
-    restore_backups(network, backups)
-    network.run_for(30)
-    (replacement,) = list_open_sessions(network)
-    network.submit_inputs(replacement.id)
-    network.finish_session(replacement.id)
-    restore_backups(network, {member: backups[member] for member in RESTORED_MEMBERS})
-    wait_until_recovered(network)
+@parametrize_trigger("is_late", False, True, "no neighbor lists the replacement within 5 s of the refusal")
+def test_lost_session_is_not_announced_again_if_its_replacement_is_reported_late(is_late, monkeypatch):
+    network, list_peers_ahead = forget_replacement(), CatchUp._list_peers_ahead
+
+    def hide_later_chains(catch_up, organizer):
+        return [] if is_late and catch_up._roster.version > 1 else list_peers_ahead(catch_up, organizer)
+
+    monkeypatch.setattr(CatchUp, "_list_peers_ahead", hide_later_chains)
     network.restart(INTACT_MEMBER)
-    if is_late:
-        monkeypatch.setattr(CatchUp, "fetch_announcements", lambda *_: None)
     for _ in range(3):
         network.run_for(10)
         wait_until_recovered(network)

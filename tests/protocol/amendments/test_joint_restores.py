@@ -539,3 +539,30 @@ def test_lost_session_ends_once_every_member_has_confirmed_the_gap(is_stopped):
     chain = network.get_member(0).engines[0].chain
     assert chain.succession.gap.is_confirmed
     assert network.find_status(0, session_id).is_final
+
+
+def forget_replacement():
+    """Return a network in which only the stopped intact member knows a lost session's replacement."""
+    network = Network()
+    network.submit_inputs(network.announce_session("first"))
+    backups = create_backups(network, MEMBERS)
+    restore_backups(network, backups)
+    network.run_for(30)
+    (replacement,) = list_open_sessions(network)
+    network.submit_inputs(replacement.id)
+    network.finish_session(replacement.id)
+    restore_backups(network, {member: backups[member] for member in RESTORED_MEMBERS})
+    wait_until_recovered(network)
+    return network
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_lost_session_with_a_finished_replacement_is_not_announced_again(is_late, monkeypatch):
+    network = forget_replacement()
+    network.restart(INTACT_MEMBER)
+    if is_late:
+        monkeypatch.setattr(CatchUp, "fetch_announcements", lambda *_: None)
+    for _ in range(3):
+        network.run_for(10)
+        wait_until_recovered(network)
+    assert not list_open_sessions(network)

@@ -18,7 +18,7 @@ from peermean.protocol.components.component import Component
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.quorum import decode_bitmap
 from peermean.protocol.core.slots import MANIFEST_ROLE, compute_consensus_id
-from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, SEAL_TIMEOUT_SECONDS
+from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, OUTAGE_SECONDS, SEAL_TIMEOUT_SECONDS
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.engine.summarizer import Summarizer
@@ -78,6 +78,10 @@ class ChainLink(Component):
     @property
     def has_gap(self) -> bool:
         return self._chain.succession.gap is not None
+
+    @property
+    def lacks_own_announcement(self) -> bool:
+        return self._lifecycle.catch_up.lacks_reported_announcement(self.services.own_index)
 
     def handle_round(self) -> None:
         if self._chain.succession.seal is not None:
@@ -221,9 +225,11 @@ class ChainLink(Component):
         host = self.services.host
         chains: list[LinkedChain] = [self] if self._chain.succession.seal is None else []
         chains += (chain for _, chain in self._lineage.iterate_later_chains(self._roster.version))
-        may_lack_replacement = any(chain.has_gap for chain in chains if chain is not self)
+        gap_chains = [chain for chain in chains if chain is not self and chain.has_gap]
+        is_fetching = any(chain.lacks_own_announcement for chain in gap_chains)
+        timeout_seconds = OUTAGE_SECONDS if is_fetching else MAX_LAG_SECONDS
         for session_id in list(self._overtaken_ids) if chains else ():
-            if may_lack_replacement and not self._chain.others.has_known(session_id, MAX_LAG_SECONDS):
+            if gap_chains and not self._chain.others.has_known(session_id, timeout_seconds):
                 continue
             record = self._registry.read_required_record(session_id)
             has_ended = (

@@ -36,6 +36,10 @@ class LinkedChain(Protocol):
     @property
     def has_gap(self) -> bool: ...
 
+    @property
+    def lacks_own_announcement(self) -> bool:
+        """Whether any neighbor has reported more of this member's announcements. A cheater can claim that."""
+
     def request_renewal(self) -> None:
         """Have the chain sealed after a gap or a change of light members. Call it before an announcement."""
 

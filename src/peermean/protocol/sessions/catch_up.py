@@ -107,7 +107,7 @@ class CatchUp:
         )
 
     def lacks_reported_announcement(self, organizer: int) -> bool:
-        """Return whether any neighbor has reported more announcements. A cheater can claim that."""
+        """Return whether any neighbor has reported more announcements of `organizer`."""
         return bool(self._list_peers_ahead(organizer))
 
     def predates_upgrade(self, session_id: bytes) -> bool:
