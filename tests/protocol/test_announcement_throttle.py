@@ -14,8 +14,10 @@ from peermean.protocol.chain.announcement_throttle import (
 )
 from peermean.protocol.chain.inputs import InputRequests
 from peermean.protocol.chain.pipeline import Pipeline
+from peermean.statistics.spec import encode_spec
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.freight import generate_market
+from tests.node.test_pass_order import PASS_SPEC
 
 
 def count_accepted(throttle, start_seconds, duration_seconds):
@@ -93,3 +95,14 @@ def test_refused_announcement_stores_nothing_and_repeats_are_idempotent(monkeypa
     network.commit_inputs(second_id, network.members)
     network.close_session(second_id)
     assert network.wait_for_result(second_id) == list(network.members)
+
+
+def test_later_pass_is_not_throttled(monkeypatch):
+    network = CheckedNetwork(12, seed=1)
+    network.announce_session(topic="first")
+    monkeypatch.setattr(InputRequests, "is_overloaded", True)
+    with pytest.raises(UnavailableError, match="overloaded"):
+        network.announce_session(topic="second")
+    owner = network.get_engine(0).owner
+    owner.announce_checked_session(encode_spec(PASS_SPEC), PASS_SPEC, lambda _: None)
+    assert owner.has_announced(PASS_SPEC)

@@ -109,4 +109,5 @@ class OwnerApi(OwnerInputs):
                 f"the session has {sum_count} separately opened sums, and this organizer's unfinished "
                 f"sessions leave {free_count} of {MAX_UNFINISHED_SUMS}; close or cancel some first"
             )
-        self._chain.sessions.throttle_announcement(self._chain.inputs.is_overloaded)
+        if spec.later_pass is None:  # A pass follows the end of another, so it adds no session.
+            self._chain.sessions.throttle_announcement(self._chain.inputs.is_overloaded)
