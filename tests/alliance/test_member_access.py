@@ -1,6 +1,8 @@
 """Who can connect after changes of the roster, and with which key, on running nodes."""
 
 import contextlib
+import shutil
+import time
 from pathlib import Path
 
 import msgspec
@@ -110,3 +112,34 @@ def test_suspended_member_follows_its_standing_file(tmp_path):
         wait_until(lambda: client.get_node().rosters[-1].version == 2)
         cost_file.write_bytes(create_file(2000))
         wait_until(lambda: client.get_session(session_id).input_state == "committed")
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_input_of_a_replaced_key_gets_the_verdict_of_the_disk_check(tmp_path, is_restored):
+    """The restored disk lacks the correction, so it must not report its own costs as the contribution."""
+    with run_alliance(tmp_path / "cluster") as alliance:
+        alliance.submit_costs(session_id := alliance.announce_session("van"))
+        kill_nodes(alliance.nodes[9:])
+        node, request = create_node(alliance, tmp_path, alliance.nodes[9].name)
+        state_directory = open_directory(node).config.state_directory
+        with node.create_client() as client:
+            with run_new_nodes(alliance.assemble_amendment(updated=[request]), [node], alliance.nodes[:9]):
+                client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+                wait_until(lambda: client.submit_file(session_id, create_file(3000)))
+            shutil.copytree(state_directory, tmp_path / "copy")
+            with run_node(node):
+                wait_until(lambda: client.submit_file(session_id, create_file(4000)))
+                wait_until(lambda: client.get_node().ready)
+                time.sleep(2)  # The witnesses record the request after its acknowledgement.
+            if is_restored:
+                shutil.rmtree(state_directory)
+                (tmp_path / "copy").rename(state_directory)
+            with run_node(node):
+                wait_until(lambda: client.get_session(session_id).input_state == "committed")
+                assert node.name in alliance.finish_session(session_id).counted
+                client.wait_for_result(session_id, TIMEOUT_SECONDS)
+                if is_restored:
+                    with pytest.raises(ConflictError, match="cannot tell which submission"):
+                        wait_until(lambda: client.get_contribution(session_id))
+                else:
+                    assert client.get_contribution(session_id).lanes[0].submitted_cost == 4000

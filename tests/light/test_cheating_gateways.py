@@ -34,7 +34,7 @@ async def start_gateways(network, behaviors):
 
 
 def create_sessions(gateways, members):
-    rosters = SimpleNamespace(list_gateways=lambda: members)
+    rosters = SimpleNamespace(list_gateways=lambda: members, latest=SimpleNamespace(version=1))
     return LightSessions(SimpleNamespace(gateways=gateways, rosters=rosters, store=None))
 
 

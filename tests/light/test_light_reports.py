@@ -1,5 +1,6 @@
 """Answers to a light member that must equal a full member's, on node processes."""
 
+import contextlib
 import json
 import shutil
 import time
@@ -10,9 +11,11 @@ import pytest
 from peermean.api.config import load_config
 from peermean.client import Client
 from peermean.errors import ConflictError
-from tests.alliance.support import create_file
+from tests.alliance.support import create_file, run_alliance
+from tests.alliance.test_periods_across_versions import create_node, run_new_nodes
 from tests.cli.support import run_command
-from tests.node.support import wait_until
+from tests.light.test_light_commands import join_light_member
+from tests.node.support import TIMEOUT_SECONDS, wait_until
 from tests.open_bugs.clusters import (
     amend_roster,
     announce_session,
@@ -101,3 +104,22 @@ def test_period_of_a_session_that_a_joint_restore_has_lost_takes_an_input(tmp_pa
             wait_until(lambda: client.submit_file(session_id, create_file(1800)))
         submit_costs(clients, session_id)
         assert not finish_session(clients, session_id).excluded
+
+
+def test_light_members_withdraw_and_read_the_result_after_the_alliance_has_tripled(tmp_path):
+    with run_alliance(tmp_path / "cluster", node_count=9) as alliance, contextlib.ExitStack() as resources:
+        files = [join_light_member(alliance.cluster, tmp_path / name, name) for name in ("a", "b", "c")]
+        clients = [resources.enter_context(Client.from_config(item)) for item in files]
+        submit_costs([*alliance.clients, *clients], session_id := alliance.announce_session("van"))
+        nodes, requests = zip(
+            *(create_node(alliance, tmp_path, f"new-{index}") for index in range(18)), strict=True
+        )
+        resources.enter_context(
+            run_new_nodes(alliance.assemble_amendment(added=requests), nodes, alliance.nodes)
+        )
+        for client in clients:
+            assert [item.id for item in client.list_sessions()] == [session_id]
+            assert not client.withdraw_input(session_id).has_input
+        result = alliance.finish_session(session_id)
+        assert sorted(result.excluded) == ["a", "b", "c"]
+        assert all(client.wait_for_result(session_id, TIMEOUT_SECONDS) == result for client in clients)

@@ -89,7 +89,7 @@ def test_files_of_one_command_poll_each_unsettled_session_once(cluster, client, 
     monkeypatch.setattr(
         SessionLister,
         "poll_sessions",
-        lambda self, query: queries.append(query) or poll_sessions(self, query),
+        lambda self, query, **options: queries.append(query) or poll_sessions(self, query, **options),
     )
     client.submit_files(files)
     assert max(map(queries.count, queries)) == 2

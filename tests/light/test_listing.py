@@ -3,6 +3,7 @@
 import asyncio
 import random
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -29,11 +30,12 @@ def create_lister(orders, seed=0):
             await asyncio.sleep(0)
         end = next((index for index, item in enumerate(sessions) if item.id == query.cursor), len(sessions))
         page = sessions[max(end - query.limit, 0) : end]
-        return ListedPage(page, end > query.limit, {item.id: 60.0 for item in page if item in SESSIONS})
+        ages = {item.id: 60.0 for item in page if item.id.isdigit()}
+        return ListedPage(page, end > query.limit, ages, sessions[0].roster_version if sessions else 1)
 
     process = SimpleNamespace(
         gateways=SimpleNamespace(query_gateway=query_gateway),
-        rosters=SimpleNamespace(list_gateways=lambda: orders),
+        rosters=SimpleNamespace(list_gateways=lambda: orders, latest=SimpleNamespace(version=1)),
         store=SimpleNamespace(read=values.get, write=values.__setitem__),
     )
     return SessionLister(process)
@@ -93,3 +95,23 @@ def test_two_gateways_cannot_present_a_forgotten_result(refusal_count, expected)
     statuses = ["done"] * 2 + ["refused"] * refusal_count + ["delayed"] * (3 - refusal_count)
     pages = [ListedPage([replace(SESSIONS[0], status=status)], False) for status in statuses]
     assert merge_pages(pages).sessions[0].status == expected
+
+
+@pytest.mark.parametrize("limit", [None, 7])
+def test_gateways_of_earlier_versions_list_the_sessions_that_new_nodes_lack(limit):
+    """Each version has replaced 6 of the 8 gateways by nodes that joined in it."""
+    sessions = [replace(item, roster_version=1 + index // 10) for index, item in enumerate(SESSIONS)]
+    groups = {version: [sessions] * 2 + [sessions[10 * version - 10 :]] * 6 for version in range(1, 5)}
+    lister = create_lister(groups[4])
+    rosters = lister._process.rosters
+    rosters.latest, rosters.list_earlier_gateways = (
+        SimpleNamespace(version=4),
+        AsyncMock(side_effect=groups.get),
+    )
+    page = asyncio.run(lister.list_sessions(SessionListQuery(limit)))
+    listed = page.sessions
+    while page.next_cursor:
+        page = asyncio.run(lister.list_sessions(SessionListQuery(limit, page.next_cursor)))
+        listed = page.sessions + listed
+    assert listed == sessions
+    assert lister.list_sources(bytes.fromhex(sessions[0].id)) == groups[1]

@@ -134,6 +134,8 @@ class ListedPage(_Message, frozen=True):
     has_older: bool
     age_seconds: dict[str, Annotated[float, msgspec.Meta(ge=0, le=2**32)]] = {}
     """Per session ID, the time since its announcement."""
+    first_version: Annotated[int, msgspec.Meta(ge=1)] = 1
+    """The gateway may lack the member's sessions of the roster versions before this one."""
 
 
 def copy_public_state(session: SessionInfo, keeps_reason: bool = True) -> SessionInfo:

@@ -8,6 +8,7 @@ import time
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
+from operator import attrgetter
 from statistics import median
 
 import msgspec
@@ -39,6 +40,7 @@ class SessionLister:
         self.announcement_times: dict[str, float] = {}
         """Per listed session, in Unix seconds on this host's clock."""
         self._process = process
+        self._sources: dict[str, list[Member]] = {}
 
     async def list_sessions(self, query: SessionListQuery) -> SessionList:
         if query.limit is None and query.cursor is None:
@@ -66,16 +68,49 @@ class SessionLister:
         self._write_cursor(replace(query, cursor=sessions[0].id), next_cursor)
         return SessionList(sessions, next_cursor=sessions[0].id)
 
-    async def poll_sessions(self, query: SessionListQuery) -> ListedPage:
-        """Merge the newest `query.limit` matches of each gateway. It ignores `query.cursor`."""
+    async def poll_sessions(self, query: SessionListQuery, is_optional: bool = False) -> ListedPage:
+        """Merge the newest `query.limit` matches of each gateway. It ignores `query.cursor`.
+
+        A node has no session from before it joined, so the gateways of earlier versions supply those. With
+        `is_optional`, the page omits them if too few of these answer.
+        """
         rosters = self._process.rosters
-        fetches = [partial(self._fetch_sessions, item, query) for item in rosters.list_gateways()]
+        merged = await self._poll_group(rosters.list_gateways(), query)
+        version = rosters.latest.version
+        while (version := min(version, merged.first_version) - 1) and not (
+            merged.has_older or query.id_prefix in merged.age_seconds
+        ):
+            try:
+                if len(gateways := await rosters.list_earlier_gateways(version)) <= FAULT_BOUND:
+                    break
+                earlier = await self._poll_group(gateways, query)
+            except UnavailableError:
+                if is_optional:
+                    break
+                raise
+            sessions = [item for item in earlier.sessions if item.id not in merged.age_seconds]
+            merged = replace(
+                earlier,
+                sessions=sorted(sessions + merged.sessions, key=attrgetter("roster_version")),
+                age_seconds=earlier.age_seconds | merged.age_seconds,
+            )
+        return merged
+
+    def list_sources(self, session_id: bytes) -> list[Member]:
+        """Return the gateways that have listed the session, or else the current ones."""
+        return self._sources.get(session_id.hex()) or self._process.rosters.list_gateways()
+
+    async def _poll_group(self, gateways: list[Member], query: SessionListQuery) -> ListedPage:
+        """At most `FAULT_BOUND` of one version's gateways cheat, so each version's are merged separately."""
+        fetches = [partial(self._fetch_sessions, item, query) for item in gateways]
         pages = await poll_sources(fetches, list_claims, awaits_all=True)
         if len(pages) <= FAULT_BOUND:
-            rosters.check_not_refused()
+            self._process.rosters.check_not_refused()
             raise UnavailableError(f"only {len(pages)} gateways have listed their sessions; retry")
         merged, now_seconds = merge_pages(pages), time.time()
-        self.announcement_times |= {key: now_seconds - age for key, age in merged.age_seconds.items()}
+        for session_id, age_seconds in merged.age_seconds.items():
+            self.announcement_times.setdefault(session_id, now_seconds - age_seconds)
+            self._sources.setdefault(session_id, gateways)
         return merged
 
     async def _fetch_sessions(self, gateway: Member, query: SessionListQuery) -> ListedPage | None:
@@ -93,7 +128,7 @@ class SessionLister:
             sessions[:0] = page.sessions
             ages |= page.age_seconds
             if not (page.has_older and page.sessions) or len(sessions) >= limit:
-                return ListedPage(sessions, page.has_older, ages)
+                return replace(page, sessions=sessions, age_seconds=ages)
 
     def _is_after_cursor(self, session_id: str, cursor: _Cursor | None) -> bool:
         return cursor is None or not (
@@ -112,20 +147,23 @@ class SessionLister:
 
 def list_claims(page: ListedPage) -> set[tuple[object, ...]]:
     """Return the part of `page` that is equal on honest gateways once they have caught up."""
-    return {(*_get_identity(item), item.is_final) for item in page.sessions}
+    return {(*_get_identity(item), item.is_final) for item in page.sessions} | {(page.first_version,)}
 
 
 def merge_pages(pages: Sequence[ListedPage]) -> ListedPage:
     """Return each session that an honest gateway lists, in a state and with an age that one has reached.
 
-    Raise UnavailableError if `pages` are too few to tell a hidden session from an invented one.
+    Raise UnavailableError if `pages` are too few to tell a hidden session from an invented one. The result is
+    complete from its `first_version` on.
     """
     claims: defaultdict[tuple[object, ...], dict[int, tuple[int, SessionInfo]]] = defaultdict(dict)
     for page_index, page in enumerate(pages):
         for age, item in enumerate(reversed(page.sessions)):
             claims[_get_identity(item)][page_index] = age, item
     agreed = [items for items in claims.values() if len(items) > FAULT_BOUND]
-    if len(agreed) < len(claims) and len(pages) <= 2 * FAULT_BOUND:
+    first_version = sorted(page.first_version for page in pages)[: 2 * FAULT_BOUND + 1][-1]
+    disputed = (item for items in claims.values() if len(items) <= FAULT_BOUND for _, item in items.values())
+    if len(pages) <= 2 * FAULT_BOUND and any(item.roster_version >= first_version for item in disputed):
         raise UnavailableError(
             f"only {len(pages)} gateways have listed their sessions, and they differ; retry"
         )
@@ -136,7 +174,9 @@ def merge_pages(pages: Sequence[ListedPage]) -> ListedPage:
         for session, items in zip(sessions, agreed, strict=True)
     }
     older_count = sum(page.has_older for page in pages)
-    return ListedPage(sessions, older_count > (FAULT_BOUND if len(pages) > 2 * FAULT_BOUND else 0), ages)
+    return ListedPage(
+        sessions, older_count > (FAULT_BOUND if len(pages) > 2 * FAULT_BOUND else 0), ages, first_version
+    )
 
 
 def _compute_cursor_key(query: SessionListQuery) -> bytes:

@@ -62,6 +62,10 @@ class LightRosters:
             raise ForbiddenError(f"roster version {self.latest.version} has no light member {self._name}")
         return gateways
 
+    async def list_earlier_gateways(self, version: int) -> list[Member]:
+        """Return the newest records of this member's gateways in `version` that are still members."""
+        return self._list_own_gateways(await self.load_version(version))
+
     async def fetch_later_versions(self) -> None:
         """Raise unless more gateways of the newest version have answered than can cheat."""
         while True:
@@ -122,9 +126,9 @@ class LightRosters:
             f"the nodes do not admit {self._name}; it may be suspended or expelled, or have a newer key"
         )
 
-    def _list_own_gateways(self) -> list[Member]:
+    def _list_own_gateways(self, roster: Roster | None = None) -> list[Member]:
         """A suspended member keeps its last ones. An expelled one has none, but may be added again."""
-        roster = latest = self.latest
+        roster, latest = roster or self.latest, self.latest
         while roster.find_light_index(self._name) is None:
             suspended = roster.draft.get_extension().suspended_light_members
             has_predecessor = get_roster_path(self._directory, roster.version - 1).exists()

@@ -256,7 +256,7 @@ class LightSessions:
             SessionListQuery(id_prefix=key) for key in self._requests.list_sessions() if key != info.id
         ]
         for query in filterfalse(self._settled_queries.__contains__, queries):
-            others = (await self._lister.poll_sessions(query)).sessions
+            others = (await self._lister.poll_sessions(query, is_optional=True)).sessions
             if query.id_prefix and not others:
                 await self._settle_lost_session(query.id_prefix)
             for other in others:
@@ -340,8 +340,11 @@ class LightSessions:
 
         return await self._fetch_required(light.OutcomeQuery(record.session_id), add_outcome, "outcome")
 
-    async def _fetch_required(self, query: light.Query, verify: Callable[[bytes], T], noun: str) -> T:
-        if (reply := await self._gateways.fetch_reply(self._rosters.list_gateways(), query, verify)) is None:
+    async def _fetch_required(
+        self, query: light.AnnouncementQuery | light.OutcomeQuery, verify: Callable[[bytes], T], noun: str
+    ) -> T:
+        gateways = self._lister.list_sources(query.session_id)
+        if (reply := await self._gateways.fetch_reply(gateways, query, verify)) is None:
             self._rosters.check_not_refused()
             raise UnavailableError(f"no gateway has sent a valid {noun} of the session; retry")
         return reply
@@ -349,11 +352,11 @@ class LightSessions:
     async def _fetch_admission_proof(self, roster: Roster, session_id: bytes) -> AdmissionProof | None:
         verify, query = partial(decode_admission_proof, roster, session_id), light.AdmissionQuery(session_id)
         return await self._gateways.fetch_reply(
-            self._rosters.list_gateways(), query, verify, is_optional=True
+            self._lister.list_sources(session_id), query, verify, is_optional=True
         )
 
     async def _fetch_admission(self, session: _Session) -> AdmissionProof | None:
-        gateways, session_id = self._rosters.list_gateways(), session.record.session_id
+        gateways = self._lister.list_sources(session_id := session.record.session_id)
         proof = await self._fetch_admission_proof(session.engine.roster, session_id)
         if proof is None or len(proof.histories) <= 1:
             return proof

@@ -23,6 +23,7 @@ from peermean.node.runtime.batches import decode_batch, get_roster_tag
 from peermean.node.runtime.engines import EngineGroup
 from peermean.protocol.core.frames import encode
 from peermean.protocol.light.proofs import build_admission_proof
+from peermean.protocol.lineage.succession import starts_chain
 from peermean.recent_usage import RecentUsage
 
 MAX_PENDING_QUERY_COUNT = 4
@@ -168,4 +169,17 @@ class LightGateway:
             if (registry := registries.get(item.roster_version))
             and (record := registry.get_record(bytes.fromhex(item.id)))
         }
-        return light.ListedPage(sessions, bool(sessions and page.next_cursor), ages)
+        return light.ListedPage(
+            sessions, bool(sessions and page.next_cursor), ages, self._find_first_version(name)
+        )
+
+    def _find_first_version(self, name: str) -> int:
+        """Return the version from which this node has run every chain, or 1 if `name` joined later."""
+        lineage, versions = self._engines.lineage, {item.roster.version for item in self._engines.versions}
+        first = lineage.latest
+        for roster in filter(starts_chain, reversed(lineage.rosters.values())):
+            if roster.version not in versions:
+                break
+            first = roster
+        is_suspended = any(item.name == name for item in first.draft.list_suspended_records())
+        return first.version if is_suspended or first.find_light_index(name) is not None else 1

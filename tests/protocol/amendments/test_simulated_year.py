@@ -10,8 +10,9 @@ import sys
 import time
 from collections import defaultdict
 from dataclasses import dataclass, field
+from functools import partial
 
-from peermean.errors import ConflictError
+from peermean.errors import ConflictError, RepeatedDataError
 from peermean.membership.identity import Identity
 from tests.protocol.amendments.support import Network
 
@@ -57,11 +58,24 @@ class YearRun:
             members = sorted(set(session.members).intersection(network.list_active_members()))
             is_new = not session.rows
             self.send_requests(session_id, self.random.sample(members, 9 if is_new else 1))
+        self.check_input_states()
         for member in self.office_members:
             network.crash(member)
         self.advance_clocks(12)
         self.finish_sessions(day)
         self.advance_clocks(12)
+
+    def check_input_states(self):
+        """Every running member soon reports its latest acknowledged request, also after a restart."""
+        network = self.network
+        for session_id, session in self.list_open_sessions():
+            members = set(session.members).intersection(network.list_active_members())
+            expected = {member: "committed" if member in session.rows else "none" for member in members}
+            network.run_until(partial(self.has_input_states, session_id, expected))
+
+    def has_input_states(self, session_id, states):
+        statuses = {member: self.network.find_status(member, session_id) for member in states}
+        return all(status and status.input_state == states[member] for member, status in statuses.items())
 
     def advance_clocks(self, hours):
         self.network.run_for(1)
@@ -148,6 +162,8 @@ class YearRun:
             try:
                 calls.append(network.start_input(member, session_id, row=row))
                 rows[member] = row
+            except RepeatedDataError:  # Three lanes can resemble an earlier submission by chance.
+                continue
             except ConflictError:
                 assert any(member in item.rows for item in others if item is not session)
         network.wait_for_acknowledgement(*calls)

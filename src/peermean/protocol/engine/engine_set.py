@@ -103,6 +103,7 @@ class EngineSet(ABC):
 
     def start_engines(self, is_new_member: bool) -> None:
         """Start the chains of the versions after `latest_roster`. A new member has used none of them."""
+        resumed_engines = []
         for roster in list(
             self.lineage.iterate_later_rosters(self.latest_roster.version if self.latest_roster else 0)
         ):
@@ -110,7 +111,11 @@ class EngineSet(ABC):
             for engine in self.engines[-1:]:
                 self._follow_newest_version(engine)
             if (identity := self._find_identity(roster)) is not None:
-                self._start_engine(roster, identity, is_new_member)
+                has_started = self._start_engine(roster, identity, is_new_member)
+                resumed_engines += self.engines[-1:] * has_started
+        # A replaced key has no witnesses. Those of the disk's newest chain have recorded its requests.
+        for engine in filter(lambda item: isinstance(item, WriterEngine), resumed_engines[:-1]):
+            engine.lifecycle.repair.follow_disk_check(resumed_engines[-1].services.rollback_detector)
         self.prune_polled_engines()
         for engine in self.engines:  # A rejected file has left a summary that ends before its chain does.
             for version in range(engine.services.roster.version, _get_last_version(engine)):
@@ -135,7 +140,8 @@ class EngineSet(ABC):
         elif engine.proposals.roster.version < self.lineage.latest.version:
             engine.proposals.set_roster(self.lineage.latest)
 
-    def _start_engine(self, roster: Roster, identity: Identity, is_new_member: bool) -> None:
+    def _start_engine(self, roster: Roster, identity: Identity, is_new_member: bool) -> bool:
+        """Return whether the version has run on this disk before."""
         host, previous = self._create_host(roster), self.engines[-1] if self.engines else None
         is_current = previous is not None and not (
             previous.services.rollback_detector.may_hide_successor
@@ -163,6 +169,7 @@ class EngineSet(ABC):
         engine.services.job_queue.on_first_job = partial(self._poll_engine, engine)
         self._follow_newest_version(engine)
         self._run_engine(engine, is_first_run)
+        return has_started
 
 
 def _get_last_version(engine: Engine) -> int:

@@ -17,7 +17,10 @@ them. A timeout discards nothing.
 | any other     | The roster version starts as on an empty disk, but with the locks and submissions   |
 """
 
+from functools import partial
+
 from peermean.protocol.core.host import LOCK_PREFIX, Host
+from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore, set_submission_aside
@@ -74,7 +77,11 @@ class StoreRepair:
         for record in self._registry.unfinished.values():
             if record.has_input or self._submissions.is_withdrawn(record):
                 self._host.write(_UNCHECKED_INPUT_PREFIX + record.session_id.hex(), b"1")
-        self._rollback_detector.check_listeners.append(self._resolve_unchecked_inputs)
+        self.follow_disk_check(self._rollback_detector)
+
+    def follow_disk_check(self, detector: RollbackDetector) -> None:
+        """Let the verdict of `detector` resolve the unchecked inputs."""
+        detector.check_listeners.append(partial(self._resolve_unchecked_inputs, detector))
 
     def is_input_unchecked(self, record: SessionRecord) -> bool:
         """Return whether a lost request may have replaced the stored submission or withdrawal."""
@@ -86,11 +93,11 @@ class StoreRepair:
     def _is_input_suspended(self, record: SessionRecord) -> bool:
         return record.has_input and record.finished_at is None and self.is_input_unchecked(record)
 
-    def _resolve_unchecked_inputs(self) -> None:
-        cause, is_unconfirmed = self._rollback_detector.loss_cause, self._rollback_detector.is_unconfirmed
+    def _resolve_unchecked_inputs(self, detector: RollbackDetector) -> None:
+        cause, is_unconfirmed = detector.loss_cause, detector.is_unconfirmed
         for key in self._host.list_keys(_UNCHECKED_INPUT_PREFIX):
             record = self._registry.read_required_record(_parse_id(key))
-            is_confirmed = self._rollback_detector.is_start_confirmed and self._is_input_suspended(record)
+            is_confirmed = detector.is_start_confirmed and self._is_input_suspended(record)
             if cause is not None and not is_confirmed:
                 stays_readable = cause == "unverified-disk" and record.has_input
                 self._submissions.discard_stale_submission(record, stays_readable)
