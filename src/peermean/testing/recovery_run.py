@@ -9,6 +9,8 @@ and each restored one passes through the production store, `back_up_store` and `
 | `restore` | Start one node on an earlier backup or an empty disk. A run does that to at most F members |
 | `joint move` | Stop all nodes, and start them on current backups |
 | `joint restore` | Stop all nodes. Over F start on backups of one or several ages, and the others late |
+| `damage` | Restart every node in turn with one damaged share |
+| `amendment` | Approve a change of the policy, which starts a new chain |
 
 Afterwards every session that a member knows must end on all, and a new one must count everybody's request.
 """
@@ -19,29 +21,35 @@ import shutil
 import tempfile
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from peermean.errors import ConflictError, UnavailableError
+from peermean.membership.changes import RosterChanges
 from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.proposals.frames import Verdict
 from peermean.storage.backup import back_up_store
 from peermean.storage.database import DATABASE_FILE_NAME, Database
 from peermean.storage.migrations import open_database
+from peermean.storage.store_format import LOST_VALUE, is_dispensable
 from peermean.testing.amendment_network import AmendingSimulation
 from peermean.testing.fault_run import DEFAULT_OPTIONS, PROGRESS_TIMEOUT_SECONDS, RunOptions, RunReport
 from peermean.testing.fault_schedule import draw_log_uniform
 from peermean.testing.history import Violation
 from peermean.testing.recovery_workload import POLL_SECONDS, Answer, RecoveryWorkload
+from peermean.testing.simulated_node import DAMAGED_VALUE
 from peermean.testing.simulator import SimulationTimeoutError
 
 MEMBER_COUNTS = (9, 9, 10, 12, 12, 16)
-STEP_KINDS = ("moves", "restore", "joint move", "joint restore", "joint restore")
+STEP_KINDS = ("moves", "restore", "joint move", "joint restore", "joint restore", "damage", "amendment")
 ANNOUNCEMENT_RANGE_SECONDS = (0.5, 15.0)
 OPEN_RANGE_SECONDS = (2.0, 30.0)
 STEP_DELAY_RANGE_SECONDS = (0.05, 10.0)
 BACKUP_INTERVAL_SECONDS = 3.0
 """The mean. Each instant yields a backup of every member, and a restore selects among those."""
+SUPERVISION_SECONDS = 2.0
 QUIET_SECONDS = 10.0
 """An organizer's node announces a lost session again within this time."""
 
@@ -56,13 +64,18 @@ def copy_through_backup(disk: Mapping[str, bytes]) -> dict[str, bytes]:
     with tempfile.TemporaryDirectory() as name:
         source, target, backup_path = (Path(name) / item for item in ("source", "target", "backup"))
         with closing(Database(source)) as database:
-            database.stage_transaction(disk)
+            database.stage_transaction(
+                {key: LOST_VALUE if item == DAMAGED_VALUE else item for key, item in disk.items()}
+            )
             database.commit()
         back_up_store(source, backup_path)
         target.mkdir()
         shutil.move(backup_path, target / DATABASE_FILE_NAME)
         with closing(open_database(target)) as database:
-            return {key: database.read(key) or b"" for key in database.list_keys()}
+            return {
+                key: DAMAGED_VALUE if key in database.lost_keys else database.read(key) or b""
+                for key in database.list_keys()
+            }
 
 
 class RecoveryRun:
@@ -87,13 +100,14 @@ class RecoveryRun:
         generator, simulation, violations = self._generator, self.simulation, []
         self._wait_until_ready(self.members)
         self._take_backups()
+        self._restart_superseded_members()
         period_count = generator.randint(2, 4)
         for period in range(period_count):
             delay_seconds = draw_log_uniform(generator, *ANNOUNCEMENT_RANGE_SECONDS)
             simulation.call_later(delay_seconds, partial(self._announce_period, period))
         end_seconds = 0.0
         try:
-            for kind in generator.choices(STEP_KINDS, k=generator.randint(1, 3)):
+            for kind in generator.choices(STEP_KINDS, k=generator.randint(1, 4)):
                 simulation.run_for(self._draw_step_delay())
                 self._apply_step(kind)
             end_seconds = simulation.now_seconds
@@ -104,6 +118,7 @@ class RecoveryRun:
             violations.append(self._describe_stall())
         violations += self.workload.find_violations(self._may_lose_sessions)
         violations = [item._replace(description=f"{item.description}; {self.steps}") for item in violations]
+        self._counters["later roster versions"] = simulation.get_member(0).lineage.latest.version - 1
         counters = self._counters + self.workload.count_events()
         return RunReport(
             self.seed, violations, counters, simulation.now_seconds - end_seconds, self._trace.hexdigest()
@@ -135,6 +150,16 @@ class RecoveryRun:
             self._generator.expovariate(1 / BACKUP_INTERVAL_SECONDS), self._take_backups
         )
 
+    def _restart_superseded_members(self) -> None:
+        """A node's process does so when a late witness shows a later record than its restored disk."""
+        simulation = self.simulation
+        for member in simulation.list_live_members():
+            if any(
+                item.services.vote_witnesses.is_superseded for item in simulation.get_member(member).engines
+            ):
+                simulation.restart(member)
+        simulation.call_later(SUPERVISION_SECONDS, self._restart_superseded_members)
+
     def _draw_backups(self) -> list[Backup]:
         """Prefer recent ones, which have the open sessions."""
         return self._backups[-1 - int(len(self._backups) * self._generator.random() ** 3)]
@@ -153,6 +178,10 @@ class RecoveryRun:
             backup = generator.choice((self._draw_backups()[member], Backup({}, {})))
             self._restore_members(kind, {member: backup}, [member])
             self._wait_until_ready([member])
+        elif kind == "damage":
+            self._damage_shares()
+        elif kind == "amendment":
+            self._propose_amendment()
         else:
             self._may_lose_sessions = True
             backups: dict[int, Backup | None] = dict.fromkeys(members)
@@ -164,6 +193,36 @@ class RecoveryRun:
                     for member in generator.sample(members, count)
                 }
             self._restore_members(kind, backups, members)
+
+    def _damage_shares(self) -> None:
+        simulation = self.simulation
+        self.steps.append(f"damage at {simulation.now_seconds:.2f} s")
+        for node in simulation.nodes:
+            simulation.crash(node.index)
+            if keys := sorted(key for key in node.disk if is_dispensable(key)):
+                node.disk[self._generator.choice(keys)] = DAMAGED_VALUE
+            simulation.restart(node.index)
+            self._wait_until_ready([node.index])
+
+    def _propose_amendment(self) -> None:
+        """Each owner approves once, so a later step can void the proposal or interrupt its decision."""
+        simulation = self.simulation
+        self.steps.append(f"amendment at {simulation.now_seconds:.2f} s")
+        self._wait_until_ready(self.members)
+        budget = simulation.get_member(0).lineage.latest.policy.session_policy.exposure_budget
+        changes = RosterChanges(policy={"exposure_budget": budget + 1})
+
+        def give_approval(member: int) -> None:
+            if engine := simulation.get_member(member).current_engine:
+                with suppress(ConflictError, UnavailableError):
+                    if member == 0:
+                        engine.proposals.propose_changes(changes)
+                    for tally in list(engine.proposals.tallies.values()):
+                        engine.proposals.give_verdict(tally, Verdict.APPROVAL)
+
+        for node in simulation.nodes:
+            node.execute(node.host, partial(give_approval, node.index))
+            simulation.run_for(0.1)
 
     def _restore_members(
         self, kind: str, backups: Mapping[int, Backup | None], stopped_members: Sequence[int]

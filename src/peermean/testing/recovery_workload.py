@@ -171,6 +171,8 @@ class RecoveryWorkload:
         is_due = member == session.organizer and simulation.now_seconds >= session.close_seconds
         if is_due and status.status == "open":
             node.execute(node.host, partial(engine.owner.close_session, status.id))
+        if not status.is_final and status.input_state != "pending":
+            self._record_input_state(member, engine, status)
         answer = None
         if status.status == "done":
             outcome = engine.owner.get_outcome(status.id)
@@ -185,6 +187,13 @@ class RecoveryWorkload:
         if answer is not None:
             self.disk_answers[member][status.id] = answer
             session.answers.add(answer)
+
+    def _record_input_state(self, member: int, engine: Engine, status: SessionStatus) -> None:
+        record = self.sessions[status.id].record
+        submission = engine.owner.get_submission(status.id) if status.input_state == "committed" else None
+        if submission or status.input_state == "none":
+            revision = record.find_revision(member, submission) if submission else NO_INPUT
+            record.owners[member].shown_revisions.add((revision, len(record.owners[member].requests)))
 
     def _add_session(self, engine: Engine, status: SessionStatus) -> ObservedSession:
         simulation, generator = self._simulation, self._generator
