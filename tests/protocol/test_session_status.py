@@ -44,3 +44,15 @@ def test_finish_time_survives_a_crash(crash_delay_seconds):
     simulation.run_for(crash_delay_seconds)
     simulation.restart(MEMBER)
     assert wait_for_status(session, MEMBER).finished_at == finished_at
+
+
+@pytest.mark.parametrize("commit_seconds", [0, 5])
+def test_running_session_is_not_open_after_a_crash(commit_seconds):
+    simulation = create_simulation()
+    session = FreightSession(simulation, dense=True)
+    set_commit_latency(simulation, 3, commit_seconds)
+    session.close()
+    simulation.run_until(lambda: get_status(session, 3).status != "open")
+    simulation.run_for(0.1)
+    simulation.restart(3)
+    assert get_status(session, 3).status != "open"

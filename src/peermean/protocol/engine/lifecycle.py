@@ -410,7 +410,7 @@ class SessionLifecycle:
         self.registry.save_record(record)
         self.inventory.interrupt_grouping()
         self.chain.queue_update()
-        self._notify_listeners(record)
+        self._services.host.call_when_durable(partial(self._notify_listeners, record))
 
     def _finish_part(
         self, progress: SessionProgress, part: SessionPart | None, certificate: ResultCertificate

@@ -110,7 +110,7 @@ class StatusBuilder:
         if is_outcome_durable:
             status, reason, phase = "refused" if record.refusal else "done", record.refusal, "finished"
         elif record.finished_at is not None:
-            status, phase = "running", "finished"
+            status, phase = ("open", "submission") if self._may_reopen(record) else ("running", "finished")
         elif record.is_half_opened:
             status, reason, phase = "delayed", _HALF_OPENED_REASON, "queued"
         elif members := chain.loss_confirmations.list_missing_members(record.session_id):
@@ -118,7 +118,7 @@ class StatusBuilder:
             awaited_names = [self._roster.members[item].name for item in members[:MAX_AWAITED_MEMBER_COUNT]]
         elif chain.skips.is_resuming and slot is None:
             status, reason, phase = "delayed", RECOVERY_MESSAGE, "queued"
-        elif chain.is_session_closed(record):
+        elif chain.is_session_closed(record) and not self._may_reopen(record):
             phase, reason, closed_seconds, endpoints = self._get_running_state(record)
             if reason and record.signed_cancellation is not None:
                 reason += (
@@ -153,6 +153,12 @@ class StatusBuilder:
             awaited_members=awaited_names,
             early_submitter=record.early_submitter,
         )
+
+    def _may_reopen(self, record: SessionRecord) -> bool:
+        """Return whether the session is closed only in memory, so that a crash would take that back."""
+        is_due = record.is_past_deadline(self._services.host.get_unix_seconds())
+        is_closed = record.is_closed or record.signed_cancellation is not None
+        return is_closed and not is_due and record.session_id in self._registry.stored_open_ids
 
     def _awaits_recovery(self, record: SessionRecord) -> bool:
         """Return whether a slot has yet to confirm the gap, or to refuse the session as lost."""

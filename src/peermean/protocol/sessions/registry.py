@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Callable, Collection
-from functools import lru_cache
+from functools import lru_cache, partial
 
 import msgspec
 
@@ -103,6 +103,8 @@ class Registry:
         )
         records = sorted(self._read_records("unfinished/"), key=lambda record: record.announced_at)
         self.unfinished = {record.session_id: record for record in records}
+        self.stored_open_ids = {record.session_id for record in records if record.is_open}
+        """The sessions that a crash would leave open. A close removes one only once it is durable."""
         self.skipped = SkippedSequences(host)
         self.checked_periods: set[bytes] = set()
         """The digests of the periods of which no session is skipped; see `backfill`."""
@@ -157,6 +159,10 @@ class Registry:
     def save_record(self, record: SessionRecord) -> None:
         state = "unfinished" if record.finished_at is None else "finished"
         self._host.write(f"{state}/{record.session_id.hex()}", encode(record))
+        if record.is_open:
+            self.stored_open_ids.add(record.session_id)
+        elif record.session_id in self.stored_open_ids:
+            self._host.call_when_durable(partial(self.stored_open_ids.discard, record.session_id))
 
     def mark_closed(self, session_id: bytes) -> None:
         if (record := self.unfinished.get(session_id)) and not record.is_closed:
