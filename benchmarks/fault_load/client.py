@@ -358,6 +358,8 @@ class Owner:
         status, _ = await self._send_request("DELETE", f"/{session_id}/input", None, HTTPStatus.CONFLICT)
         if status == HTTPStatus.OK:
             self._write_event(record.Withdrawal(self._member, session_id, is_acknowledged=True))
+        else:
+            self._write_event(record.RejectedWithdrawal(self._member, session_id))
 
     async def _submit_file(self, session_id: str, version: int) -> None:
         content = self._context.sessions[session_id].get_market(version).get_csv(self._member)

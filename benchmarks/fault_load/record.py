@@ -93,6 +93,13 @@ class Withdrawal(Event):
     is_acknowledged: bool
 
 
+class RejectedWithdrawal(Event):
+    """The latest `Withdrawal` of the member was answered with 409."""
+
+    member: int
+    session_id: str
+
+
 class Result(Event):
     member: int
     session_id: str
@@ -161,6 +168,7 @@ _DECODER = msgspec.json.Decoder(
     | SubmissionRequest
     | SubmissionReply
     | Withdrawal
+    | RejectedWithdrawal
     | Result
     | ResultBody
     | Outcome

@@ -109,6 +109,8 @@ class Replay:
                     history.record_lock_conflict(member, locking_id)
             case record.Withdrawal(member, session_id, is_acknowledged):
                 history.record_withdrawal(member, session_id, is_acknowledged)
+            case record.RejectedWithdrawal(member, session_id):
+                history.record_rejected_withdrawal(member, session_id)
             case record.Result(member, session_id, digest):
                 self.digests[session_id].add(digest)
                 self._last_answers[member, session_id] = digest

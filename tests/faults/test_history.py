@@ -307,6 +307,16 @@ def test_withdrawn_input_must_not_be_counted(is_acknowledged, expected):
     assert check_result(history, create_result()) == expected
 
 
+@pytest.mark.parametrize(("rejected_count", "expected"), [(1, []), (2, ["request"])])
+def test_input_must_count_once_every_later_withdrawal_is_rejected(rejected_count, expected):
+    history = create_history()
+    for _ in range(2):
+        history.record_withdrawal(8, SESSION_ID, is_acknowledged=False)
+    for _ in range(rejected_count):
+        history.record_rejected_withdrawal(8, SESSION_ID)
+    assert check_result(history, create_result(counted=range(8))) == expected
+
+
 def test_withdrawal_does_not_cover_a_submission_that_starts_before_its_answer():
     history = create_history()
     history.record_withdrawal(8, SESSION_ID, is_acknowledged=False)

@@ -4,6 +4,7 @@ import pytest
 
 from peermean.testing.fault_run import STALLED_START_COUNTER, FaultRun, RunOptions
 from peermean.testing.fault_schedule import Fault
+from peermean.testing.recovery_run import RecoveryRun
 
 MEMBER_COUNTS = (9, 10, 10, 12)
 """Small, since the cost of a run grows with its members."""
@@ -40,3 +41,10 @@ def test_departed_quarter_returns_only_if_it_has_stalled_the_first_disk_checks(
     assert run.scenario == "quarter"
     assert (report.violations, report.counters[STALLED_START_COUNTER]) == ([], expected_stall_count)
     assert bool(run.injector.departed_members) != bool(expected_stall_count)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_promises_hold_across_backups_moves_and_joint_restores(seed):
+    report = RecoveryRun(seed).run()
+    assert report.violations == []
+    assert report.counters["session: done"]

@@ -121,14 +121,15 @@ class CheckedNetwork:
         owner = self.get_engine(member).owner
         self.history.record_withdrawal(member, session_id, is_acknowledged=False)
         attempt_count = len(self.history.sessions[session_id].attempts[member])
-        return start_input_call(
-            self.simulation.nodes[member],
-            session_id,
-            lambda: owner.withdraw_input(session_id),
-            lambda is_accepted: self.history.record_withdrawal(
-                member, session_id, is_accepted, attempt_count
-            ),
-        )
+
+        def record_response(is_accepted: bool) -> None:
+            if is_accepted:
+                self.history.record_withdrawal(member, session_id, True, attempt_count)
+            else:
+                self.history.record_rejected_withdrawal(member, session_id, attempt_count)
+
+        node = self.simulation.nodes[member]
+        return start_input_call(node, session_id, lambda: owner.withdraw_input(session_id), record_response)
 
     def replace_disk(self, member: int, disk: Mapping[str, bytes]) -> None:
         """Restart `member` on an old or empty `disk`."""

@@ -39,13 +39,14 @@ class SubmissionAttempt:
     allow_repeat: bool
     disk_generation: int
     response: Response = "unknown"
-    precedes_withdrawal: bool = False
+    withdrawal_count: int = 0
+    """The number of later withdrawals that have begun, and were not rejected."""
     is_withdrawn: bool = False
 
     @property
     def is_binding(self) -> bool:
         """Whether it was acknowledged, and no withdrawal may have replaced it."""
-        return self.response == "accepted" and not self.precedes_withdrawal
+        return self.response == "accepted" and not (self.withdrawal_count or self.is_withdrawn)
 
 
 def compute_report_digest(report: ContributionReport) -> str:
@@ -128,9 +129,15 @@ class History:
         If requests overlap, `attempt_count` is the number of the member's submissions that preceded it.
         """
         for attempt in self.sessions[session_id].attempts[member][:attempt_count]:
-            attempt.response = "rejected" if attempt.response == "rejected" else "unknown"
             attempt.is_withdrawn |= is_acknowledged
-            attempt.precedes_withdrawal = True
+            attempt.withdrawal_count += not is_acknowledged
+
+    def record_rejected_withdrawal(
+        self, member: int, session_id: str, attempt_count: int | None = None
+    ) -> None:
+        """Note that a recorded withdrawal has had no effect, so that the input before it must still count."""
+        for attempt in self.sessions[session_id].attempts[member][:attempt_count]:
+            attempt.withdrawal_count -= 1
 
     def record_lock_conflict(self, member: int, session_id: str) -> None:
         """Note that `member` rejected a submission to another session because of the lock of `session_id`."""
