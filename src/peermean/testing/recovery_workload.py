@@ -4,9 +4,9 @@ Besides those of `request_record`:
 
 | Check | Violation |
 |---|---|
-| `agreement` | A session has two final answers, although some disk has always had the first |
+| `agreement` | A session has two results, or two answers although some disk has always had the first |
 | `finality` | A disk changes or withdraws its final answer |
-| `differencing` | Two such results of one period count a member |
+| `differencing` | Two results of one period count a member, although some disk has always had each |
 | `refusal` | That check also covers a session that is refused as lost, unless nodes were restored together |
 """
 
@@ -128,7 +128,7 @@ class RecoveryWorkload:
         return counters
 
     def _check_session(self, session: ObservedSession, may_lose_sessions: bool) -> Iterator[tuple[str, str]]:
-        if len(session.answers) > 1 and not session.is_forgotten:
+        if len(session.list_results() if session.is_forgotten else session.answers) > 1:
             yield "agreement", f"the final answers differ: {sorted(body[:80] for _, body in session.answers)}"
         counted_elsewhere = {
             self._simulation.addresses[name]
