@@ -9,6 +9,9 @@
 | Waiting for a `{period}` file was logged as a failure | Only the alert knew of expected waits | The log uses the same test |
 | One redacted text appeared ten times | Redaction made different items equal | Equal neighbors are counted |
 
+**Left open: K75.** An organizer still learns whether a file has rows for a month in progress. To hide that, a rule must submit either always or never before the month's end.
+Always was built, in one line: every member then has an input before its monthly export exists, so the turnout is complete and a close certifies an empty month. Never drops each month-to-date export from a session that closes with its month.
+
 **Test.** `tests/node/test_standing_reports.py`, on node processes.
 
 **Cost.** A node with a missing or rejected file says "keep the node running" until the close. `GET /v1/node` waits up to 2 s for a stalled mount.

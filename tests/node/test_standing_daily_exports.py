@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.node.test_standing_replacements import WEEK, FollowingNode, encode_loads
+from peermean.node.automation.export_files import TRANSFER_BLOCK_BYTES
+from tests.node.test_standing_replacements import OPTIONS, WEEK, FollowingNode, encode_loads
 
 
 @pytest.fixture
@@ -45,3 +46,57 @@ def test_unsorted_export_with_later_days_that_ends_early_does_not_count(node):
     node.export_loads(WEEK[:6])
     assert node.export_loads([WEEK[0], *[(10, 900)] * 6, WEEK[1]]) == [650]
     assert node.has_alert()
+
+
+@pytest.mark.parametrize("reads_same_file", [False, True])
+def test_corrected_filter_applies_to_the_open_period(node, reads_same_file):
+    def encode_export(last_day):
+        rows = (
+            f"2027-01-{day:02},SEA-PDX,{text}\n"
+            for day in range(3, last_day + 1)
+            for text in ("Van,2000", "Reefer,3000")
+        )
+        return ("date,lane,equipment,cost\n" + "".join(rows)).encode()
+
+    assert node.export_data(encode_export(6)) == [2500]
+    node.restart_automation(read_options=OPTIONS | {"filter_column": "equipment", "filter_value": "Van"})
+    if reads_same_file:
+        assert node.run_passes() == [2500, 2000]
+    assert node.export_data(encode_export(10)) == [2500, 2000]
+    assert not node.has_alert()
+
+
+def test_changed_options_do_not_admit_a_window(node):
+    node.export_loads(WEEK[:4])
+    node.restart_automation(read_options=OPTIONS | {"outliers": "keep"})
+    assert node.export_loads(WEEK[2:])[-1] in (550, None)
+    assert node.has_alert()
+
+
+def test_exports_that_a_full_volume_cuts_at_the_same_byte_do_not_confirm_each_other(node):
+    node.export_loads(WEEK[:2])
+    data = encode_loads([*WEEK[:2], (6, 1873.25)])[:-4].rjust(TRANSFER_BLOCK_BYTES)
+    for _ in range(2):
+        assert node.export_data(data) == [450]
+        assert node.has_alert()
+
+
+@pytest.mark.parametrize(
+    ("row", "expected"),
+    [
+        ("2027-01-02,SEA-PDX,500", 800),
+        ("2027-01-02,SEA-PDX,", None),
+        ("1900-01-01,SEA-PDX,", None),
+        ("1900-01-01,SEA-PDX,500", None),
+    ],
+)
+def test_only_a_dated_cost_shows_that_an_export_starts_before_the_period(node, row, expected):
+    assert node.export_data(encode_loads(WEEK[2:]) + f"{row}\n".encode()) == [expected]
+    assert node.has_alert() == (expected is None)
+
+
+def test_month_without_rows_has_no_input_before_its_export(tmp_path, monkeypatch):
+    """Otherwise the turnout would be complete, and the organizer would close an empty session."""
+    node = FollowingNode(tmp_path / "costs.csv", monkeypatch, "2027-01")
+    assert node.export_data(b"date,lane,cost\n2026-12-15,SEA-PDX,500\n") == []
+    assert node.export_loads([(1, 700), *WEEK]) == [700]

@@ -106,3 +106,14 @@ def test_override_holds_although_the_refusal_has_discarded_a_pending_correction(
     node.open_session("organizer 1", "2027-01")
     assert node.export_data(encode_cost(5000)) == [5000] * has_export
     assert f"your input to session {refused_id}" in node.get_warning()
+
+
+@pytest.mark.parametrize(("file_name", "expected"), [("{period}.csv", [2000]), ("2027-01.csv", [])])
+def test_input_of_release_0_4_0_follows_a_file_that_states_its_period(
+    tmp_path, monkeypatch, file_name, expected
+):
+    node = FollowingNode(tmp_path / "2027-01.csv", monkeypatch, "2027-01", read_options={})
+    node.restart_automation(file=tmp_path / file_name)
+    node.inputs[node.session_id] = parse_file(encode_cost(5000), SPEC).submission
+    assert node.export_data(encode_cost(2000)) == expected
+    assert node.has_alert() == (not expected)

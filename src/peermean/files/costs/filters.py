@@ -17,6 +17,10 @@ def list_filter_columns(options: ReadOptions) -> list[str]:
     return [column for column, _ in options.filters] + ([options.date_column] if options.date_column else [])
 
 
+_LOAD_YEARS = range(1971, 2079)
+"""A database's default for a missing date, such as 1900-01-01, 1970-01-01 or 9999-12-31, is outside."""
+
+
 class RowFilter:
     """A row must match every filtered column. Several values for one column are alternatives."""
 
@@ -55,13 +59,18 @@ class RowFilter:
     def matches_cell(self, index: int, text: str) -> bool:
         return normalize_text(text) in self._values[index]
 
-    def matches_date(self, cells: Sequence[Cell]) -> bool:
-        """Raise DateFormatError if the row's date cannot be read."""
+    def matches_date(self, cells: Sequence[Cell], has_cost: bool = False) -> bool:
+        """Raise DateFormatError if the row's date cannot be read.
+
+        Outside the range, only a cost with a real date shows that the export reaches that far.
+        """
         if self.date_index is None:
             return True
         row_date = self._date_parser.parse_cell(cells[self.date_index])
-        self.date_counts[row_date] += 1
-        return self._date_range[0] <= row_date <= self._date_range[1]
+        is_match = self._date_range[0] <= row_date <= self._date_range[1]
+        if is_match or (has_cost and row_date.year in _LOAD_YEARS):
+            self.date_counts[row_date] += 1
+        return is_match
 
     def create_no_match_error(self) -> InvalidInputError:
         """Name the condition that left no row."""

@@ -193,7 +193,7 @@ class RecordReader:
             return False
         label = totals.find_total_label([texts[index] for index in self._label_indexes])
         try:
-            if not self.filter.matches_date(cells):
+            if not self.filter.matches_date(cells, bool(_NONZERO_DIGIT.search(str(cost_cell)))):
                 if self._options.load_column:
                     self._add_row_outside_dates(row_number, lane_index, cells, texts)
                 return False

@@ -41,7 +41,7 @@ class ParsedFile:
     report: ReadReport = field(default_factory=ReadReport)
     options_to_save: SavedOptions | None = None
     date_counts: dict[date, int] = field(default_factory=dict)
-    """The number of rows that match the value filters for each date in `date_column`, in the range or not."""
+    """The number of rows that match the value filters for each date in `date_column`; see `matches_date`."""
     trailing_row_count: int = 0
     """The number of rows below the last one with a selected cost."""
     has_footer: bool = False

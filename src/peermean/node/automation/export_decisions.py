@@ -38,6 +38,8 @@ class ExportSummary(msgspec.Struct, frozen=True):
     opening_row_count: int = 0
     last_date: date = date.min
     footer: TailLine | None = None
+    options_digest: bytes = b""
+    """That of the rule's `read_options`, on which the rows and dates depend. Empty up to 0.5.0."""
 
 
 class SubmittedExport(msgspec.Struct, frozen=True):
@@ -53,7 +55,9 @@ class SubmittedExport(msgspec.Struct, frozen=True):
     """The owner has submitted to the session since, possibly the same values."""
 
 
-def summarize_export(file: ExportFile, parsed: ParsedFile, first_selected_date: date) -> ExportSummary:
+def summarize_export(
+    file: ExportFile, parsed: ParsedFile, first_selected_date: date, options_digest: bytes
+) -> ExportSummary:
     date_counts = parsed.date_counts
     opening_date = min((day for day in date_counts if day >= first_selected_date), default=date.min)
     return ExportSummary(
@@ -65,6 +69,7 @@ def summarize_export(file: ExportFile, parsed: ParsedFile, first_selected_date: 
         opening_row_count=date_counts.get(opening_date, 0),
         last_date=max(date_counts, default=date.min),
         footer=next(reversed(file.list_tail_lines()), None) if parsed.has_footer else None,
+        options_digest=options_digest,
     )
 
 

@@ -52,7 +52,8 @@ class ExportOutline(NamedTuple):
 class ExportFile:
     """One version of a file. `is_confirmed` says that its previous version had the same content.
 
-    Two transfers do not stop at the same byte, so a confirmed file is complete.
+    Two transfers stop at the same byte only on a full volume, which is at the end of a block. A file of that
+    size is never confirmed.
     """
 
     data: bytes = field(repr=False)
@@ -192,6 +193,7 @@ def _observe_file(file: Path, observation: _Observation) -> ExportFile | None:
     is_confirmed = (
         previous is not None
         and previous.digest == digest
+        and len(data) % TRANSFER_BLOCK_BYTES != 0
         and (previous.is_confirmed or previous.modified_at != status.st_mtime)
     )
     observation.export = ExportFile(data, digest, status.st_mtime, is_confirmed)

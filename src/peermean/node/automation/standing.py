@@ -22,6 +22,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
 
+import msgspec
 from msgspec.structs import replace
 
 from peermean.api.config import StandingSubmission
@@ -121,6 +122,10 @@ class _Follower:
     @property
     def options(self) -> ReadOptions:
         return parse_read_options(_DEFAULT_OPTIONS | self.rule.read_options | {"saved_options": "ignore"})
+
+    @property
+    def options_digest(self) -> bytes:
+        return compute_digest("read options", msgspec.json.encode(self.options))
 
     @property
     def selects_rows(self) -> bool:
@@ -290,6 +295,8 @@ class StandingSubmitter:
             submission = self._read_input(other_id)
             if other_export is not None and other_export.is_overridden:
                 is_manual = True
+            elif other_id == follower.session_id and (follower.selects_rows or follower.selects_file):
+                is_manual = False  # Release 0.4.0 made the input, and stored no export.
             elif submission is None:  # A session that ends during a request keeps none of the owner's inputs.
                 is_manual = other_export is None and self._has_unknown_request(other_id)
             else:
@@ -322,7 +329,10 @@ class StandingSubmitter:
                 check_first_undated_export(own_row, rows)
         latest_use = self._exports.read_latest_use(follower.rule.topic)
         if file.may_end_inside_row and not (latest_use and latest_use.file_digest == file.digest):
-            raise InvalidInputError(f"the file may end inside a row, {_CONFIRMATION_HINT}")
+            raise InvalidInputError(
+                "the file may end inside a row, as after an incomplete transfer or on a full volume; "
+                "if it is complete, end it with a line break or submit it yourself"
+            )
         if latest_use and not earlier and file.is_start_of(latest_use.outline):
             raise InvalidInputError(
                 f"the file lacks the last rows of the previous export, {_CONFIRMATION_HINT}"
@@ -334,11 +344,13 @@ class StandingSubmitter:
         """Give the input the values of `file`, or raise why they do not count."""
         parsed = await self._parse_file(follower, file, follower.get_reading_terms(approved))
         dates, previous = follower.selected_dates, earlier.summary if earlier else None
+        if previous and previous.options_digest not in (b"", follower.options_digest):
+            previous = None  # Other options select other rows, so the file is checked like a first one.
         unstated_dates = None if follower.selects_file else dates
         if may_be_window(previous, parsed.date_counts, unstated_dates, follower.rule.reuse_file):
             last_date = previous.last_date if previous else date.max
             raise _WindowError(any(last_date < day <= dates[1] for day in parsed.date_counts))
-        summary = summarize_export(file, parsed, dates[0])
+        summary = summarize_export(file, parsed, dates[0], follower.options_digest)
         if previous and may_be_truncated(previous, summary, file):
             raise InvalidInputError(
                 f"the file lacks the last row of the submitted export, {_CONFIRMATION_HINT}"

@@ -62,7 +62,11 @@ class PeriodLock(msgspec.Struct, array_like=True):
     is_unsettled: bool = False
     """Whether 0.4.0 has restored it without a decision, so the session's outcome may release it."""
     is_automatic: bool = False
-    """Whether a standing rule made the submission. Releases up to 0.4.0 did not record that."""
+    """Whether a standing rule made the submission."""
+
+    def __post_init__(self) -> None:
+        """Release 0.4.0 recorded the origin only in the charge, which an exact session lacks."""
+        self.is_automatic |= self.charge is not None and self.charge.use.is_standing
 
 
 class RecentSubmission(msgspec.Struct, array_like=True):
