@@ -12,6 +12,7 @@ from peermean.api.config import load_config
 from peermean.client import Client
 from peermean.errors import ConflictError
 from tests.alliance.support import create_file, run_alliance
+from tests.alliance.test_live_changes import kill_nodes
 from tests.alliance.test_periods_across_versions import create_node, run_new_nodes
 from tests.cli.support import run_command
 from tests.light.test_light_commands import join_light_member
@@ -123,3 +124,19 @@ def test_light_members_withdraw_and_read_the_result_after_the_alliance_has_tripl
         result = alliance.finish_session(session_id)
         assert sorted(result.excluded) == ["a", "b", "c"]
         assert all(client.wait_for_result(session_id, TIMEOUT_SECONDS) == result for client in clients)
+
+
+def test_restored_member_reports_no_withdrawn_input_of_a_closed_session(tmp_path):
+    with run_members(tmp_path / "cluster", light_member_count=1) as (cluster, clients):
+        config_file = Path(cluster.light_members[0].config_file)
+        state_directory = load_config(config_file).state_directory
+        with Client.from_config(config_file) as client:
+            submit_costs([*clients, client], session_id := announce_session(clients, "van"))
+            shutil.copytree(state_directory, tmp_path / "copy")
+            client.withdraw_input(session_id)
+            shutil.rmtree(state_directory)
+            (tmp_path / "copy").rename(state_directory)
+            kill_nodes(cluster.nodes[5:])
+            clients[0].close_session(session_id)
+            wait_until(lambda: all(item.get_session(session_id).status != "open" for item in clients[:5]))
+            assert wait_until(lambda: client.get_session(session_id)).input_state == "pending"

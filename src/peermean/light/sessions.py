@@ -94,15 +94,15 @@ class LightSessions:
         return (await self._find_session(session_id)).info
 
     async def verify_input_states(self, sessions: list[SessionInfo]) -> list[SessionInfo]:
-        """Ask the holders for this member's input to each open session, unless the store is sure of it.
+        """Ask the holders for this member's input to each unfinished session, unless the store is sure of it.
 
         Without their answers it is pending. A session that is not admitted yet has no input, and no answers.
         """
-        open_sessions = [info for info in sessions if info.status == "open"]
-        if open_sessions:
+        unfinished = [info for info in sessions if not info.is_final]
+        if unfinished:
             await self._check_state_copies()
         engines: dict[bytes, LightEngine] = {}
-        for info in open_sessions:
+        for info in unfinished:
             if info.input_state == "pending" or not self._store.read(COMPLETE_KEY):
                 engine = self._process.get_engine(await self._rosters.load_version(info.roster_version))
                 engine.read_register(session_id := bytes.fromhex(info.id))
@@ -120,7 +120,9 @@ class LightSessions:
                 verified[key.hex()] = replace(
                     verified[key.hex()], input_state=state, has_input=state != "none"
                 )
-            elif await self._fetch_admission_proof(engine.roster, key):
+            elif verified[key.hex()].status != "open" or await self._fetch_admission_proof(
+                engine.roster, key
+            ):
                 verified[key.hex()] = replace(verified[key.hex()], input_state="pending")
         return list(verified.values())
 

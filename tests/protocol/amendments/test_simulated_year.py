@@ -12,8 +12,10 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import partial
 
+from peermean.crypto.sharing.parameters import WRITE_QUORUM
 from peermean.errors import ConflictError, RepeatedDataError
 from peermean.membership.identity import Identity
+from peermean.protocol.engine.writer_engine import WriterEngine
 from tests.protocol.amendments.support import Network
 
 MEMBER_COUNT = 16
@@ -57,7 +59,8 @@ class YearRun:
         for session_id, session in self.list_open_sessions():
             members = sorted(set(session.members).intersection(network.list_active_members()))
             is_new = not session.rows
-            self.send_requests(session_id, self.random.sample(members, 9 if is_new else 1))
+            if self.has_write_quorums(session_id):
+                self.send_requests(session_id, self.random.sample(members, 9 if is_new else 1))
         self.check_input_states()
         for member in self.office_members:
             network.crash(member)
@@ -65,13 +68,25 @@ class YearRun:
         self.finish_sessions(day)
         self.advance_clocks(12)
 
+    def has_write_quorums(self, session_id):
+        """Absences, departures and replaced keys can together leave a shard of the session below that."""
+        network = self.network
+        engines = (network.get_member(item).find_engine(session_id) for item in network.list_live_members())
+        holders = [item.services.own_index for item in engines if item and not isinstance(item, WriterEngine)]
+        shards = network.get_member(0).find_engine(session_id).services.roster.shard_assignment.shards
+        return all(
+            sum(len(shard.share_indexes.get(item, ())) for item in holders) >= WRITE_QUORUM
+            for shard in shards
+        )
+
     def check_input_states(self):
         """Every running member soon reports its latest acknowledged request, also after a restart."""
         network = self.network
         for session_id, session in self.list_open_sessions():
             members = set(session.members).intersection(network.list_active_members())
             expected = {member: "committed" if member in session.rows else "none" for member in members}
-            network.run_until(partial(self.has_input_states, session_id, expected))
+            if self.has_write_quorums(session_id):
+                network.run_until(partial(self.has_input_states, session_id, expected))
 
     def has_input_states(self, session_id, states):
         statuses = {member: self.network.find_status(member, session_id) for member in states}
@@ -172,7 +187,7 @@ class YearRun:
     def finish_sessions(self, day):
         network = self.network
         for session_id, session in self.list_open_sessions():
-            if session.closing_day > day:
+            if session.closing_day > day or not self.has_write_quorums(session_id):
                 continue
             members = sorted(set(session.members).intersection(network.list_active_members()))
             network.close_session(session_id, session.organizer)
@@ -197,6 +212,8 @@ class YearRun:
         for member in self.active_members:
             network.restart(member)
         network.wait_for_version(network.get_roster().version)
+        self.finish_sessions(self.day_count)
+        assert not self.list_open_sessions()
         assert len({network.get_roster(member).roster_id for member in self.active_members}) == 1
         for session_id, session in self.sessions.items():
             counted_members[session.period] += session.rows

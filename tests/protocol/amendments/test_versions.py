@@ -2,6 +2,7 @@
 
 import pytest
 
+from peermean.errors import ConflictError
 from peermean.membership.identity import Identity
 from peermean.node.runtime.batches import get_roster_tag
 from peermean.node.runtime.host import get_key_prefix
@@ -238,3 +239,30 @@ def test_retired_chains_are_not_polled_and_still_serve_a_lost_disk():
     network.nodes[5].disk = {}
     network.restart(5)
     network.wait_until_ended(session_id, [5])
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_member_whose_neighbors_have_left_learns_whether_its_stored_input_was_counted(is_restored):
+    network, member = Network(16), 15
+    network.submit_inputs(session_id := network.announce_session("1"))
+    network.run_for(1)
+    old_disk = dict(network.nodes[member].disk)
+    network.wait_for_acknowledgement(network.start_input(member, session_id, row=40))
+    network.run_for(1)
+    network.crash(member)
+    leaving_members = [item for item in network.roster.neighbors[member] if item > 1][:3]
+    network.amend_roster(suspended=list(map(network.get_name, leaving_members)))
+    network.finish_session(session_id, rows={member: 40})
+    network.run_for(10)
+    for item in leaving_members:
+        network.crash(item)
+    if is_restored:
+        network.nodes[member].disk = old_disk
+    network.restart(member)
+    network.run_for(60)
+    build_report = network.get_member(member).get_owner(session_id).prepare_contribution_report(session_id)
+    if is_restored:
+        with pytest.raises(ConflictError, match="cannot tell which submission"):
+            build_report()
+    else:
+        assert build_report().lanes

@@ -83,6 +83,10 @@ class CountedVersions(Component):
         for session_id in self._queries:
             self._host.call_later(0.0, partial(self._send_query, session_id, 0))
 
+    @property
+    def has_queries(self) -> bool:
+        return bool(self._queries)
+
     def is_resolving(self, session_id: bytes) -> bool:
         return session_id in self._queries
 

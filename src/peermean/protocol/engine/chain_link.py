@@ -202,7 +202,10 @@ class ChainLink(Component):
         if self._has_retired or not self._has_final_summary:
             return
         has_work = chain.is_active or chain.sessions.states or self._registry.unfinished
-        if not (has_work or self._lifecycle.outcomes.list_lost_ids()):
+        if has_work or self._lifecycle.outcomes.list_lost_ids():
+            return
+        self._lifecycle.repair.resolve_finished_inputs(chain.inputs.counted_versions)
+        if not chain.inputs.counted_versions.has_queries:
             self._has_retired = True
             host.write(_RETIRED_KEY, b"")
             host.delete_prefix(SECRET_PREFIX)

@@ -443,6 +443,9 @@ class SessionLifecycle:
             record.may_have_lost_input = self.chain.may_have_lost_input(record)
         self.registry.finish_session(record, verified.refusal)
         self.outcomes.add_outcome(record, verified)
+        self.repair.record_version(
+            record, self.chain.pipeline.entry.get_input(record.session_id).certified.digest
+        )
         self.chain.inputs.finish_session(record)  # Before the outcome settles the locks.
         self._settle_outcome(record, verified, part)
         self._deadlines.remove_session(record.session_id)

@@ -19,6 +19,7 @@ them. A timeout discards nothing.
 
 from functools import partial
 
+from peermean.protocol.chain.counted_versions import CountedVersions
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.services import Services
@@ -89,6 +90,23 @@ class StoreRepair:
 
     def handle_input_change(self, record: SessionRecord) -> None:
         self._host.delete_prefix(_UNCHECKED_INPUT_PREFIX + record.session_id.hex())
+
+    def record_version(self, record: SessionRecord, version_digest: bytes) -> None:
+        """Keep the stored input's version beyond the session's end, for `resolve_finished_inputs`."""
+        if self.is_input_unchecked(record):
+            self._host.write(_UNCHECKED_INPUT_PREFIX + record.session_id.hex(), version_digest)
+
+    def resolve_finished_inputs(self, counted_versions: CountedVersions) -> None:
+        """Ask the holders whether the unchecked inputs were counted. A retired chain ends no disk check."""
+        for key in self._host.list_keys(_UNCHECKED_INPUT_PREFIX):
+            record, digest = self._registry.read_required_record(_parse_id(key)), self._host.read(key) or b""
+            if (
+                record.is_counted
+                and record.has_input
+                and not counted_versions.is_resolving(record.session_id)
+            ):
+                counted_versions.resolve_input(record, {digest: self._submissions.create_savepoint(record)})
+            self._host.delete_prefix(key)
 
     def _is_input_suspended(self, record: SessionRecord) -> bool:
         return record.has_input and record.finished_at is None and self.is_input_unchecked(record)
