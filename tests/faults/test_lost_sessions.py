@@ -272,3 +272,15 @@ def test_closed_session_is_refused_although_its_stale_holders_have_an_older_open
     network.close_session(session_id)
     network.simulation.run_for(30)
     assert network.get_status(ORGANIZER, session_id).reason == LOST_SESSION_REASON
+
+
+def test_session_that_backups_have_lost_in_turn_ends_while_a_member_is_absent():
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    copies = create_file_copies(network, range(6, MEMBER_COUNT))
+    session_id = network.open_session()
+    network.simulation.crash(3)
+    for member, disk in copies.items():
+        network.replace_disk(member, disk | {RESTORED_KEY: b"1"})
+        network.simulation.run_for(5)
+    network.simulation.run_for(30)
+    assert network.get_status(ORGANIZER, session_id).reason == LOST_SESSION_REASON

@@ -4,12 +4,14 @@ from unittest.mock import patch
 
 import pytest
 
+from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.liveness.vote_witnesses import VoteWitnesses
 from peermean.protocol.liveness.witness import COMPLETE_KEY
 from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network, get_market
-from tests.protocol.amendments.test_joint_restores import create_backups, run_session
+from tests.protocol.amendments.test_joint_restores import create_backups, list_open_sessions, run_session
+from tests.protocol.amendments.test_replaced_keys import change_key
 
 
 def replace_disk(network, member, disk=()):
@@ -89,3 +91,15 @@ def test_lost_contribution_to_an_earlier_chain_counts_before_its_outcome_arrives
             get_market(first_id).get_submission(member),
         )
         assert owner.submit_input(second_id, submission, allow_repeat=False).used_count == 2
+
+
+@pytest.mark.parametrize("is_rotated", [False, True])
+def test_organizer_without_its_disk_announces_a_lost_session_again(is_rotated):
+    network = Network(9)
+    network.submit_inputs(session_id := network.announce_session("first"))
+    if is_rotated:
+        change_key(network, 0, is_rotation=True)
+    for member in range(5):
+        replace_disk(network, member)
+    assert network.find_status(8, session_id).reason == LOST_SESSION_REASON
+    assert [status.period for status in list_open_sessions(network)] == ["first"]

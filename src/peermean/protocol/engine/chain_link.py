@@ -164,12 +164,16 @@ class ChainLink(Component):
         self._lineage.update_chains()
 
     def _may_repeat(self, record: SessionRecord) -> bool:
-        """A lost disk has forgotten its announcements. One under a replaced key may be that of a thief."""
+        """A lost disk has forgotten its announcements. One under a replaced key may be that of a thief.
+
+        An admitted session would have taken inputs anyway, so its repetition gives a thief nothing.
+        """
         own_index = self.services.own_index
+        is_admitted = record.session_id in self._chain.sessions.states
         return record.is_owner_announcement or (
             record.organizer == own_index
             and self._chain.loss_confirmations.has_signed(record.session_id)
-            and not self._lineage.list_later_keys(self._roster, own_index)
+            and (is_admitted or not self._lineage.list_later_keys(self._roster, own_index))
         )
 
     def _check_renewal(self) -> None:
