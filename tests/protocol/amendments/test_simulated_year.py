@@ -2,7 +2,7 @@
 
 Each day has a few simulated seconds, after which all clocks jump. The light members submit nothing.
 `python -m tests.protocol.amendments.test_simulated_year DAY_COUNT SEED INTERVAL_DAYS` runs a longer time.
-With `365 1 7`, a year with one announcement a week takes about half an hour.
+With `365 1 7`, a year with one announcement a week takes about 15 minutes.
 """
 
 import random
@@ -159,6 +159,8 @@ class YearRun:
         period, organizer = str(index - (index % 5 == 4)), index % 2
         session_id = self.network.announce_session(period, organizer)
         closing_day = min(day + self.random.randrange(self.interval_days + 5), self.day_count - 1)
+        members = self.network.list_active_members()
+        self.network.run_until(lambda: all(self.network.find_status(item, session_id) for item in members))
         self.sessions[session_id] = Session(period, organizer, closing_day, list(self.active_members))
 
     def send_requests(self, session_id, members):

@@ -266,3 +266,21 @@ def test_member_whose_neighbors_have_left_learns_whether_its_stored_input_was_co
             build_report()
     else:
         assert build_report().lanes
+
+
+@pytest.mark.parametrize("announcement_count", [0, 10])
+def test_expelled_organizer_adds_nothing_to_a_retired_chain(announcement_count):
+    network = Network()
+    network.partition([1], MEMBERS)
+    network.propose_changes(expelled=[network.get_name(1)])
+    network.wait_for_version(2, [0])
+    network.run_for(30)
+    engine = network.get_member(5).engines[0]
+    assert engine.is_retired
+    for index in range(announcement_count):
+        network.start_announcement(f"period-{index}", 1)
+    network.heal()
+    network.run_for(10)
+    assert not engine.lifecycle.registry.list_records()
+    engines = [network.get_member(member).engines[0] for member in network.list_active_members()]
+    assert all(item.is_retired and not item.lifecycle.registry.list_records() for item in engines)

@@ -71,6 +71,7 @@ class CatchUp:
         self._roster = services.roster
         self._neighbors = services.neighbors
         self._host = services.host
+        self._lineage = services.lineage
         self._failure_detector = services.failure_detector
         self._uploader = uploader
         self._downloader = downloader
@@ -183,6 +184,8 @@ class CatchUp:
                 raise ProtocolViolationError(
                     f"an announcement names member {organizer}, which is no organizer"
                 )
+            if self._is_barred(organizer):
+                continue
             if self._registry.can_add(announcement, missing_ids, self._lacks_consumed_sequence(organizer)):
                 violation = self._add_announcement(announcement) or violation
                 for max_count in (None, MAX_UNFINISHED_SESSIONS):
@@ -204,6 +207,7 @@ class CatchUp:
         if (
             sources
             and organizer not in self._timers
+            and not self._is_barred(organizer)
             and self._registry.is_below_session_limit(
                 organizer,
                 self._lacks_consumed_sequence(organizer) or bool(self._chain.list_missing_sessions()),
@@ -279,6 +283,20 @@ class CatchUp:
     def _send_close(self, peer: int, close: Close) -> None:
         self._unsent_closes.remove((peer, close))
         self._host.send_frame(peer, encode(close))
+
+    def _is_barred(self, organizer: int) -> bool:
+        """Return whether the chain has retired, and only cheaters may have the expelled organizer's sessions.
+
+        After a gap, a single member may return with a session that the others have forgotten.
+        """
+        lineage, version, name = self._lineage, self._roster.version, self._roster.members[organizer].name
+        return (
+            lineage.is_retired(version)
+            and not lineage.chains[version].has_gap
+            and all(item.name != name for item in lineage.latest.members + lineage.latest.draft.suspended)
+            and len(self._list_peers_ahead(organizer)) <= FAULT_BOUND
+            and not (self._lacks_consumed_sequence(organizer) or self._chain.list_missing_sessions())
+        )
 
     def _lacks_consumed_sequence(self, organizer: int) -> bool:
         count = self._registry.announcement_counts.get(organizer, 0)
