@@ -11,5 +11,5 @@ def test_repeated_join_reports_another_listen_address(tmp_path):
         outputs = [  # The guest starts no node.
             capture_output("join", invitation, *options, f"127.0.0.1:{port}") for port in (9001, 9001, 9002)
         ]
-    assert ["awaits approvals" in output for output in outputs] == [True, True, False]
-    assert "has listen_address 127.0.0.1:9001" in outputs[2]
+    assert all("awaits approvals" in output for output in outputs)
+    assert ["keeps listen_address 127.0.0.1:9001" in output for output in outputs] == [False, False, True]

@@ -1,6 +1,7 @@
 """`peermean init`, `join` and `peermean member`: a member's keys and its requests to the alliance."""
 
 import math
+import sys
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -96,9 +97,7 @@ def join_by_invitation(
         ("api_address", api_address, DEFAULT_API_ADDRESS),
     ):
         if not member.config.light and value not in (default, stored := getattr(member.config, name)):
-            raise ConflictError(
-                f"{config_file} has {name} {stored}, not {value}; edit it, or omit the option"
-            )
+            print(f"warning: {config_file} keeps {name} {stored}; edit it to use {value}", file=sys.stderr)
     if member.config.light:
         _check_address_options(address, is_outbound_only, is_light=True)
         request = member.identity.describe_light_member()
