@@ -68,7 +68,7 @@ disks on all other members: one in which the absent member had just announced th
 | The organizer may cancel without the absent members | Built. In a model-made review one returned with its outcome, and the final statuses differed for good |
 | **The organizer collects a signed denial from every member** | Chosen. The answers need not be simultaneous, and the chain decides the refusal as usual |
 
-The organizer's status names the members that have not answered. If one never returns, or the organizer cannot connect to it, the session stays `delayed`, and blocks nothing but its own period.
+The organizer's status names the members that have not answered. Until each has answered or [is expelled](bugs/departed-member-blocks-interrupted-session.md), the session stays `delayed`, and blocks nothing but its own period.
 The refusal has its own reason, after which every node keeps the period, the data and the exposure locked: the sums may have been seen.
 
 A member that has denied takes an old outcome only from three neighbors, or a cheater could show one to some members during the refusal. With a single round, that rule would stop the outcome of an
@@ -125,7 +125,7 @@ A session may be closed before its inputs are migrated, and a frozen holder take
 | Each member floods a signed notice | 1,000 verifications per member, and a holder cannot tell a slow member from an absent one |
 | **Each member tells its neighbors its distance to the nearest member that is migrating** | Chosen. One frame type, no signature, and the neighbors judge who is absent |
 
-An absent member is awaited for 30 s from the admission and [from the close](bugs/upgrade-wait-from-admission.md), or for `grace_seconds` if that is longer. A live one is awaited for 10 minutes, and at least for the absence timeout after the close. So can a cheater be, once per migrated session.
+An absent member is [now awaited like a live one](bugs/late-upgrade-omits-input.md). At first it was awaited for 30 s from the admission and [from the close](bugs/upgrade-wait-from-admission.md), or for `grace_seconds` if that is longer. A live one is awaited for 10 minutes, and at least for the absence timeout after the close. So can a cheater be, once per migrated session.
 A new session is never delayed, unless three neighbors report it.
 
 The first version ended the barrier as soon as all live members were done, also for an open session. A member that upgraded a minute later then lost its input if the session was closed as soon as its node was ready.

@@ -44,6 +44,7 @@ from peermean.testing.simulator import SimulationTimeoutError
 
 MEMBER_COUNTS = (9, 9, 10, 12, 12, 16)
 STEP_KINDS = ("moves", "restore", "joint move", "joint restore", "joint restore", "damage", "amendment")
+MAX_PERIOD_COUNT = 4
 ANNOUNCEMENT_RANGE_SECONDS = (0.5, 15.0)
 OPEN_RANGE_SECONDS = (2.0, 30.0)
 STEP_DELAY_RANGE_SECONDS = (0.05, 10.0)
@@ -82,7 +83,7 @@ class RecoveryRun:
     """Of `options` it uses only `member_count`."""
 
     def __init__(self, seed: int, options: RunOptions = DEFAULT_OPTIONS) -> None:
-        generator = self._generator = random.Random(f"recovery run {seed}")
+        generator = self.generator = random.Random(f"recovery run {seed}")
         self.seed = seed
         self.steps: list[str] = []
         """What has been done, for a failure's report."""
@@ -91,48 +92,68 @@ class RecoveryRun:
         self.workload = RecoveryWorkload(self.simulation, generator)
         self._backups: list[list[Backup]] = []
         self._restored_members = generator.sample(self.members, FAULT_BOUND)
-        self._may_lose_sessions = False
+        self.may_lose_sessions = False
         self._counters = Counter([f"members: {len(self.members):02}", "scenario: recovery"])
         self._trace = hashlib.sha256()
         self.simulation.frame_listeners.append(lambda _, __, frame: self._trace.update(frame))
+        self._restart_superseded_members()
 
     def run(self) -> RunReport:
-        generator, simulation, violations = self._generator, self.simulation, []
-        self._wait_until_ready(self.members)
-        self._take_backups()
-        self._restart_superseded_members()
-        period_count = generator.randint(2, 4)
-        for period in range(period_count):
-            delay_seconds = draw_log_uniform(generator, *ANNOUNCEMENT_RANGE_SECONDS)
-            simulation.call_later(delay_seconds, partial(self._announce_period, period))
-        end_seconds = 0.0
+        generator, simulation, violations = self.generator, self.simulation, []
+        period_count = self.start_sessions()
         try:
-            for kind in generator.choices(STEP_KINDS, k=generator.randint(1, 4)):
-                simulation.run_for(self._draw_step_delay())
-                self._apply_step(kind)
-            end_seconds = simulation.now_seconds
-            simulation.run_for(max(ANNOUNCEMENT_RANGE_SECONDS[1] - end_seconds, 0.0) + POLL_SECONDS)
-            self._wait_until_finished()
-            violations += self._run_last_session(period_count)
+            self.apply_steps(generator.choices(STEP_KINDS, k=generator.randint(1, 4)))
         except SimulationTimeoutError:
             violations.append(self._describe_stall())
-        violations += self.workload.find_violations(self._may_lose_sessions)
-        violations = [item._replace(description=f"{item.description}; {self.steps}") for item in violations]
+        end_seconds = simulation.now_seconds
+        violations += self.finish_sessions(period_count)
         self._counters["later roster versions"] = simulation.get_member(0).lineage.latest.version - 1
-        counters = self._counters + self.workload.count_events()
-        return RunReport(
-            self.seed, violations, counters, simulation.now_seconds - end_seconds, self._trace.hexdigest()
+        counters, recovery_seconds = (
+            self._counters + self.workload.count_events(),
+            simulation.now_seconds - end_seconds,
         )
+        return RunReport(self.seed, violations, counters, recovery_seconds, self._trace.hexdigest())
+
+    def start_sessions(self) -> int:
+        """Schedule the backups and the announcements, and return the number of periods."""
+        self._wait_until_ready(self.members)
+        self._take_backups()
+        period_count = self.generator.randint(2, MAX_PERIOD_COUNT)
+        for period in range(period_count):
+            delay_seconds = draw_log_uniform(self.generator, *ANNOUNCEMENT_RANGE_SECONDS)
+            self.simulation.call_later(delay_seconds, partial(self._announce_period, period))
+        return period_count
+
+    def apply_steps(self, kinds: Sequence[str]) -> None:
+        for kind in kinds:
+            self.wait_for_step()
+            self._apply_step(kind)
+
+    def wait_for_step(self) -> None:
+        self.simulation.run_for(self._draw_step_delay())
+
+    def finish_sessions(self, new_period: int) -> list[Violation]:
+        """Wait for every session's end, run one for `new_period`, and return all violations."""
+        self.simulation.run_for(
+            max(ANNOUNCEMENT_RANGE_SECONDS[1] - self.simulation.now_seconds, 0.0) + POLL_SECONDS
+        )
+        try:
+            self._wait_until_finished()
+            violations = self._run_last_session(new_period)
+        except SimulationTimeoutError:
+            violations = [self._describe_stall()]
+        violations += self.workload.find_violations(self.may_lose_sessions)
+        return [item._replace(description=f"{item.description}; {self.steps}") for item in violations]
 
     def _announce_period(self, period: int) -> None:
-        organizer = self._generator.choice(sorted(self.simulation.roster.organizers))
+        organizer = self.generator.choice(sorted(self.simulation.roster.organizers))
         self.workload.announce_period(
-            str(period), organizer, draw_log_uniform(self._generator, *OPEN_RANGE_SECONDS)
+            str(period), organizer, draw_log_uniform(self.generator, *OPEN_RANGE_SECONDS)
         )
 
     def _draw_step_delay(self) -> float:
         """Half of the steps start between a close and its result, if one is ahead."""
-        generator, simulation = self._generator, self.simulation
+        generator, simulation = self.generator, self.simulation
         simulation.run_for(draw_log_uniform(generator, *STEP_DELAY_RANGE_SECONDS))
         close_times = [item.close_seconds for item in self.workload.sessions.values()]
         delays = [item - simulation.now_seconds for item in close_times if item > simulation.now_seconds]
@@ -147,7 +168,7 @@ class RecoveryRun:
         self.workload.poll_members()
         self._backups.append(list(map(self._create_backup, self.members)))
         self.simulation.call_later(
-            self._generator.expovariate(1 / BACKUP_INTERVAL_SECONDS), self._take_backups
+            self.generator.expovariate(1 / BACKUP_INTERVAL_SECONDS), self._take_backups
         )
 
     def _restart_superseded_members(self) -> None:
@@ -162,10 +183,10 @@ class RecoveryRun:
 
     def _draw_backups(self) -> list[Backup]:
         """Prefer recent ones, which have the open sessions."""
-        return self._backups[-1 - int(len(self._backups) * self._generator.random() ** 3)]
+        return self._backups[-1 - int(len(self._backups) * self.generator.random() ** 3)]
 
     def _apply_step(self, kind: str) -> None:
-        generator, members = self._generator, self.members
+        generator, members = self.generator, self.members
         self._counters[f"step: {kind}"] += 1
         self.workload.poll_members()
         if kind == "moves":
@@ -183,7 +204,7 @@ class RecoveryRun:
         elif kind == "amendment":
             self._propose_amendment()
         else:
-            self._may_lose_sessions = True
+            self.may_lose_sessions = True
             backups: dict[int, Backup | None] = dict.fromkeys(members)
             if kind == "joint restore":
                 count = generator.choice((len(members), generator.randint(FAULT_BOUND + 1, len(members))))
@@ -200,7 +221,7 @@ class RecoveryRun:
         for node in simulation.nodes:
             simulation.crash(node.index)
             if keys := sorted(key for key in node.disk if is_dispensable(key)):
-                node.disk[self._generator.choice(keys)] = DAMAGED_VALUE
+                node.disk[self.generator.choice(keys)] = DAMAGED_VALUE
             simulation.restart(node.index)
             self._wait_until_ready([node.index])
 
@@ -228,7 +249,7 @@ class RecoveryRun:
         self, kind: str, backups: Mapping[int, Backup | None], stopped_members: Sequence[int]
     ) -> None:
         """Stop and start `stopped_members`. In `backups`, None stands for a backup of the stopped node."""
-        generator, simulation = self._generator, self.simulation
+        generator, simulation = self.generator, self.simulation
         self.steps.append(f"{kind} of {sorted(backups)} at {simulation.now_seconds:.2f} s")
         for member in stopped_members:
             simulation.crash(member)

@@ -67,15 +67,15 @@ class RecoveryWorkload:
         """By session and member, at the last poll. None if only other members have the session."""
         self._simulation = simulation
         self._generator = generator
-        self._open_seconds: dict[str, float] = {}
+        self.open_seconds: dict[str, float] = {}
         self._violations: dict[Violation, None] = {}
         self._results: dict[bytes, str] = {}
         simulation.call_later(POLL_SECONDS, self._repeat_poll)
 
     def announce_period(self, period: str, organizer: int, open_seconds: float) -> None:
-        self._open_seconds[period] = open_seconds
+        self.open_seconds[period] = open_seconds
         self.pending_periods.add(period)
-        spec = decode_spec(json.dumps(self._create_record(period).get_spec_document(period)))
+        spec = decode_spec(json.dumps(self.create_record(period).get_spec_document(period)))
         self._repeat_announcement(spec, organizer)
 
     def record_restore(self, member: int, answers: dict[str, Answer]) -> None:
@@ -143,7 +143,7 @@ class RecoveryWorkload:
                 for check, description in session.record.check_refusal(counted_elsewhere):
                     yield check, f"{description}: {reason}"
 
-    def _create_record(self, period: str) -> RequestRecord:
+    def create_record(self, period: str) -> RequestRecord:
         return RequestRecord(self._simulation.roster, int(period))
 
     def _repeat_poll(self) -> None:
@@ -197,11 +197,11 @@ class RecoveryWorkload:
 
     def _add_session(self, engine: Engine, status: SessionStatus) -> ObservedSession:
         simulation, generator = self._simulation, self._generator
-        open_seconds = self._open_seconds[status.period]
+        open_seconds = self.open_seconds[status.period]
         session = self.sessions[status.id] = ObservedSession(
             status.period,
             simulation.addresses[engine.owner.get_organizer(status.id)],
-            self._create_record(status.period),
+            self.create_record(status.period),
             simulation.now_seconds + open_seconds,
         )
         for member in range(len(simulation.nodes)):
