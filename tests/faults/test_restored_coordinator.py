@@ -45,7 +45,11 @@ def list_observations_after_a_lost_disk(is_view_witnessed, delays_seconds, is_ca
         simulation.run_for(0.1)
     network.replace_disk(leader, {})
     allow_records()
+    allow_proposals = simulation.drop_frames(  # Otherwise its first proposal can return before the second.
+        lambda _, destination, data: destination == leader and describe_frame(data).type_name == "Proposal"
+    )
     simulation.run_for(2)
+    allow_proposals()
     allow_votes()
     for session_id in session_ids:
         simulation.wait_until_final(session_id, range(12))
