@@ -24,12 +24,13 @@ A release cannot run in the same process. `tests/upgrade/check_recovery_upgrade.
 | 0.5.0 (cbc3bfec) | Moves and restores | 40 | 5: four stalls for good, and one refusal for too few inputs although 10 were acknowledged |
 | This one | The same | 324, and 24 with 32 members | 0 |
 | This one | Also damaged shares and amendments | 240 | 0 |
-| This one | The same, with two results never excused | SWEEP4 | 0 |
+| This one | The same, with two results never excused | 220 | 2, both the checker's fault |
 | 0.5.0, then the upgrade | Moves, restores and amendments | 98 | 0 |
 
 - In the third row, restores removed 24 answers from every disk, and 15 of those sessions then got a second one. That is the open fault of `tests/open_bugs/test_forgotten_results.py`.
 - On 0.5.0, these 40 seeds did not show two results for one session, or a stall after moves alone.
 - **A wrong lead.** Seed 13 stalled because the harness did not restart a member whose late witness had shown a later record. A node's process does that, and the run now does too.
+- **Another.** In seeds 363 and 407, every disk had lost a result, and nodes showed `none` on their way to the refusal. The checker compared that with the lost result. It now ignores the states after such a loss.
 
 ## The checkers' excuses
 

@@ -171,7 +171,8 @@ class RecoveryWorkload:
         is_due = member == session.organizer and simulation.now_seconds >= session.close_seconds
         if is_due and status.status == "open":
             node.execute(node.host, partial(engine.owner.close_session, status.id))
-        if not status.is_final and status.input_state != "pending":
+        # After the loss of an answer, a state refers to the second one.
+        if not (status.is_final or session.is_forgotten) and status.input_state != "pending":
             self._record_input_state(member, engine, status)
         answer = None
         if status.status == "done":
