@@ -1,4 +1,4 @@
-"""A call that repeats an earlier one's request, and continues that one's attempt with its receipts."""
+"""A call that repeats an earlier one's request, and continues that one's attempt in either phase."""
 
 from enum import Enum, auto
 
@@ -7,7 +7,7 @@ from tests.model.engine.state_search import Transition, replace_item
 
 
 class RepeatRule(Enum):
-    REPEAT_CONTINUES_ONLY_THE_FIRST_PHASE = auto()
+    REPEAT_COUNTS_ONLY_NEW_ACKNOWLEDGEMENTS = auto()
 
 
 class RepeatModel(RegisterModel):
@@ -17,15 +17,20 @@ class RepeatModel(RegisterModel):
         yield from super()._iterate_new_calls(state)
         index = len(state.calls)
         for position, attempt in enumerate(state.attempts):
-            if (
-                self._requests[attempt.call_index] == self._requests[index]
-                and attempt.phase is not Phase.COMMITTED
-                and self.allows(
-                    RepeatRule.REPEAT_CONTINUES_ONLY_THE_FIRST_PHASE, attempt.phase is Phase.SHARING
-                )
-            ):
-                calls = self._end_call(state, attempt.call_index).calls
-                earlier_calls = tuple(number for number, call in enumerate(calls) if not call.is_live)
-                attempts = replace_item(state.attempts, position, attempt._replace(call_index=index))
-                successor = State((*calls, Call(True, earlier_calls)), attempts, state.holders)
-                yield Transition(("repeat", index, attempt.version), successor, False)
+            if self._requests[attempt.call_index] != self._requests[index]:
+                continue
+            calls = self._end_call(state, attempt.call_index).calls
+            earlier_calls = tuple(number for number, call in enumerate(calls) if not call.is_live)
+            repeated = attempt._replace(call_index=index, phase=min(attempt.phase, Phase.CERTIFIED))
+            holders = state.holders
+            if self.enforces(RepeatRule.REPEAT_COUNTS_ONLY_NEW_ACKNOWLEDGEMENTS):
+                holders = tuple(self._drop_acknowledgement(holder, attempt.version) for holder in holders)
+            attempts = replace_item(state.attempts, position, repeated)
+            successor = State((*calls, Call(True, earlier_calls)), attempts, holders)
+            yield Transition(("repeat", index, attempt.version), successor, False)
+
+    @staticmethod
+    def _drop_acknowledgement(holder, version):
+        return holder._replace(
+            acknowledgements=tuple(item for item in holder.acknowledgements if item != version)
+        )

@@ -1,13 +1,18 @@
 """A client that repeats its request after each timeout, or corrects it very often, is still counted."""
 
+from functools import partial
+
 import pytest
 
 from peermean.crypto.sharing.parameters import GROUP_THRESHOLD
 from peermean.errors import UnavailableError
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
+from peermean.protocol.entry.frames import RegisterReply
 from peermean.protocol.entry.submitter import MAX_SUSPENSION_SECONDS
 from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
+from peermean.protocol.register.replies import Phase
 from peermean.protocol.register.versions import Rank
+from peermean.protocol.register.writer import WriterEffects
 from peermean.testing.checked_network import CheckedNetwork
 from tests.protocol.engine.support import MEMBER, MEMBER_COUNT, MEMBERS, OTHERS, run_on_member
 from tests.protocol.engine.test_inputs import finish_session, submit_automatic_input
@@ -95,6 +100,68 @@ def test_batch_continues_only_if_all_its_failed_calls_are_repeated(network, repe
     assert count_attempts(network) == attempt_count + (repeat_count == 1)
     expected = [MEMBERS, MEMBERS if repeat_count == 2 else OTHERS, MEMBERS]
     assert [finish_session(network, session_id) for session_id in session_ids] == expected
+
+
+def delay_replies(network):
+    """Return the list that receives the holders' acknowledgements, and a function that delivers them."""
+    writer, replies = network.get_engine(MEMBER).chain.pipeline.entry.submitter.writer, []
+    handle_reply = writer.handle_reply
+
+    def record_reply(holder, reply, nonce):
+        if reply.phase is Phase.PREPARE:
+            return handle_reply(holder, reply, nonce)
+        replies.append((holder, RegisterReply(reply, nonce)))
+        return WriterEffects()
+
+    def deliver_replies(selected_replies):
+        submitter = network.get_engine(MEMBER).chain.pipeline.entry.submitter
+        del writer.handle_reply
+        for item in list(selected_replies):
+            run_on_member(network, MEMBER, lambda _, item=item: submitter.handle_reply(*item))
+        writer.handle_reply = record_reply
+
+    writer.handle_reply = record_reply
+    return replies, deliver_replies
+
+
+@pytest.mark.parametrize("is_withdrawal", [False, True])
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_repeat_registers_the_same_entry_and_counts_only_new_acknowledgements(
+    network, is_committed, is_withdrawal
+):
+    session_id = network.open_session(MEMBERS)
+    send_request = partial(network.submit_input, MEMBER, session_id, 1)
+    if is_withdrawal:
+        send_request = partial(network.withdraw_input, MEMBER, session_id)
+    entry = network.get_engine(MEMBER).chain.pipeline.entry
+    replies, deliver_replies = delay_replies(network)
+    with pytest.raises(UnavailableError, match="pending"):
+        network.wait_for_acknowledgement(send_request())
+    version = entry.get_input(bytes.fromhex(session_id)).certified
+    if is_committed:
+        deliver_replies(replies)
+    for _ in range(2):
+        earlier_replies, repeat = list(replies), send_request()
+        network.simulation.run_for(1)
+        deliver_replies(earlier_replies)
+        network.simulation.run_for(1)
+        assert not repeat.has_ended
+    deliver_replies(replies)
+    network.wait_for_acknowledgement(repeat)
+    assert entry.get_input(bytes.fromhex(session_id)).certified == version
+    assert finish_session(network, session_id) == (OTHERS if is_withdrawal else MEMBERS)
+
+
+def test_repeat_after_a_failed_correction_gets_a_new_version(network):
+    session_id = network.open_session(MEMBERS)
+    network.simulation.partition([MEMBER, OTHERS[0]], OTHERS[1:])
+    with pytest.raises(UnavailableError, match="unchanged"):
+        network.wait_for_acknowledgement(network.withdraw_input(MEMBER, session_id))
+    network.simulation.heal()
+    network.wait_for_acknowledgement(network.submit_input(MEMBER, session_id))
+    record = network.get_engine(MEMBER).chain.pipeline.entry.get_input(bytes.fromhex(session_id))
+    assert record.certified.position == record.chosen
+    assert finish_session(network, session_id) == MEMBERS
 
 
 def test_suspended_dealing_does_not_count_without_a_repeat(network):

@@ -7,8 +7,8 @@ that after the outcome. A withdrawal releases its locks only when it is committe
 
 A session has at most one call. A later request takes it over, and its commit also acknowledges the earlier
 one, as a write that was replaced at once. A repeat of a request that has no certificate yet continues its
-attempt, and restarts its timeout. After the certificate it needs a new version, because the holders' earlier
-acknowledgements may precede a request of another copy.
+attempt, and restarts its timeout. After the certificate it needs a new call, because the holders' earlier
+acknowledgements may precede a request of another copy. That call registers the same entry again.
 """
 
 import math
@@ -53,6 +53,7 @@ BACKLOG_SECONDS = 3 * IDLE_ROUND_SECONDS
 MAX_WAITING_SESSION_COUNT = 12
 """Those that lack their admission, own entry or lane masks. An entry's duration shows only a part of that."""
 _REQUEST_PREFIX = "input-request/"
+_WITHDRAWAL_DIGEST = compute_digest("withdrawal")
 _Result = TypeVar("_Result")
 ConfirmationCallback = Callable[[PeermeanError | None], None]
 
@@ -187,7 +188,7 @@ class InputRequests(Component):
             request.rank,
             request.allows_repeat,
         )
-        if is_uncertified and is_repeat:
+        if is_uncertified and is_repeat and not self._entry.submitter.has_repeatable_entry(session_id):
             self._restart_timeout(session_id, rank)
             return result
         earlier_call = self._calls.get(session_id) or _Call()
@@ -302,7 +303,7 @@ class InputRequests(Component):
                 session_id, build_witness, request.rank, on_result, request.allows_repeat, input_digest
             )
         elif self._submissions.is_withdrawn(record):
-            call.end = self._entry.withdraw_input(session_id, on_result, request.rank)
+            call.end = self._entry.withdraw_input(session_id, on_result, request.rank, _WITHDRAWAL_DIGEST)
         else:  # The disk check has discarded it.
             on_result(WriteResult.SUPERSEDED)
 
@@ -324,7 +325,7 @@ class InputRequests(Component):
             result = WriteResult.COMMITTED
         if self._requests[session_id].rank is Rank.STANDING and not self._can_count(session_id):
             self._automatic_failures[session_id] = self._host.get_monotonic_seconds(), result
-        self._conclude_request(session_id, record)
+        self._conclude_request(session_id, record, is_committed=result is WriteResult.COMMITTED)
         for callback in call.replaced_callbacks:
             callback(
                 None if result is WriteResult.COMMITTED else create_error(session_id, WriteResult.UNDECIDED)
@@ -332,13 +333,18 @@ class InputRequests(Component):
         for callback in call.callbacks:
             callback(None if result is WriteResult.COMMITTED else create_error(session_id, result))
 
-    def _conclude_request(self, session_id: bytes, record: SessionRecord | None = None) -> None:
-        """Undo a request without a call if it cannot count, and settle it unless a version is pending."""
+    def _conclude_request(
+        self, session_id: bytes, record: SessionRecord | None = None, is_committed: bool = False
+    ) -> None:
+        """Undo a request without a call if it cannot count, and settle it unless a version is pending.
+
+        A repeat can be committed without a new version.
+        """
         request, record = (
             self._requests[session_id],
             record or self._registry.read_required_record(session_id),
         )
-        if self._can_count(session_id):
+        if is_committed or self._can_count(session_id):
             # A backup from during the call would undo the request, so the witnesses must expose it as old.
             self.services.rollback_detector.record_action(on_witnessed=None)
             request.retain_savepoint()

@@ -14,6 +14,8 @@ MIN_BURST_CALLS_PER_ROUND_TRIP = 3
 MAX_INTERRUPTION_COUNT = 1
 """One interruption is usually a correction or a single close, and does not split the batch."""
 
+RequestKey = tuple[bytes | None, Rank, bool]
+
 
 @dataclass(eq=False)
 class Call:
@@ -24,7 +26,7 @@ class Call:
     allows_repeat: bool
     on_result: Callable[[WriteResult], None]
     input_digest: bytes | None = None
-    """Equal for the repeats of one input. Without it, the call continues no earlier attempt."""
+    """Equal for the repeats of one input or withdrawal. Without it, the call continues no earlier attempt."""
     attempt: Attempt | None = None
     added_at_round_trips: float = 0.0
     was_held: bool = False
@@ -42,9 +44,10 @@ class Call:
         """Calls with equal keys can share a version."""
         return self.build_witness is None, self.rank, self.allows_repeat, self.partition_number
 
-    def is_repeat_of(self, other: "Call") -> bool:
-        names = "session_id", "input_digest", "rank", "allows_repeat"
-        return all(getattr(self, name) == getattr(other, name) for name in names)
+    @property
+    def request_key(self) -> RequestKey:
+        """Equal for the repeats of one request to a session."""
+        return self.input_digest, self.rank, self.allows_repeat
 
 
 def is_burst(calls: list[Call], now_round_trips: float) -> bool:

@@ -176,10 +176,14 @@ class EntryComponent(Component):
         )
 
     def withdraw_input(
-        self, session_id: bytes, on_result: Callable[[WriteResult], None], rank: Rank = Rank.MANUAL
+        self,
+        session_id: bytes,
+        on_result: Callable[[WriteResult], None],
+        rank: Rank = Rank.MANUAL,
+        input_digest: bytes | None = None,
     ) -> Callable[[], None]:
         """Like `submit_input`. The withdrawal is written even if this disk knows no input."""
-        return self.submitter.add_call(Call(session_id, None, rank, False, on_result))
+        return self.submitter.add_call(Call(session_id, None, rank, False, on_result, input_digest))
 
     def get_input(self, session_id: bytes) -> InputRecord:
         return self.submitter.writer.get_input(session_id)

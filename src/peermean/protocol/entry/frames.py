@@ -112,10 +112,13 @@ class PrepareWithdrawal(BaseFrame, tag=211, frozen=True):
 
 class Register(BaseFrame, tag=212, frozen=True):
     entry: Entry
+    nonce: int = 0
+    """The reply returns it, so that a repeated call counts no acknowledgement from before its start."""
 
 
 class RegisterReply(BaseFrame, tag=213, frozen=True):
     reply: Reply
+    nonce: int = 0
 
 
 class RegisterQuery(BaseFrame, tag=150, frozen=True):

@@ -119,8 +119,9 @@ class Registers:
             raise RefusalError(Cause.UNAVAILABLE, "a session is not open, or the disk is not confirmed")
         return reply
 
-    def send_reply(self, peer: int, reply: Reply) -> None:
-        self._services.clock.call_when_durable(partial(self._services.send_frame, peer, RegisterReply(reply)))
+    def send_reply(self, peer: int, reply: Reply, nonce: int = 0) -> None:
+        frame = RegisterReply(reply, nonce)
+        self._services.clock.call_when_durable(partial(self._services.send_frame, peer, frame))
 
     def handle_prepare_withdrawal(self, peer: int, frame: PrepareWithdrawal) -> None:
         if not frame.signed.is_withdrawal or frame.signed.member != peer:
@@ -130,7 +131,7 @@ class Registers:
     def handle_register(self, peer: int, frame: Register) -> None:
         shard_index = self._get_shard_index(frame.entry.signed.member)
         writes, reply = self.holders[shard_index].handle_register(frame.entry)
-        self.send_reply(peer, self._store_reply(frame.entry.signed, writes, reply))
+        self.send_reply(peer, self._store_reply(frame.entry.signed, writes, reply), frame.nonce)
         for listener in self.entry_listeners:
             listener(shard_index, frame.entry)
 

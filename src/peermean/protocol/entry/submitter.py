@@ -13,6 +13,7 @@ batches, and no further entries.
 
 A long dealing can take more than one call. So it is *suspended* at the end of any of its calls: it continues
 for a while, but its certificate is stored only once repeats of all those requests have resumed it.
+A repeat that arrives after the certificate deals nothing, and registers the same entry again.
 """
 
 import itertools
@@ -36,7 +37,7 @@ from peermean.protocol.core.timeouts import (
 from peermean.protocol.delivery.receipts import Recipients
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.backoff import Backoff
-from peermean.protocol.entry.calls import Call, CallQueue, is_burst, shed_oldest_calls
+from peermean.protocol.entry.calls import Call, CallQueue, RequestKey, is_burst, shed_oldest_calls
 from peermean.protocol.entry.certification import LOAD_FACTOR
 from peermean.protocol.entry.context import (
     CONCURRENT_SHARING_COUNT,
@@ -57,7 +58,7 @@ from peermean.protocol.entry.load import EntryLoad
 from peermean.protocol.entry.register_reader import RegisterReader
 from peermean.protocol.entry.store import apply_writes
 from peermean.protocol.register.attempts import Attempt, Stage, WriteResult
-from peermean.protocol.register.versions import Rank
+from peermean.protocol.register.versions import Entry, Rank
 from peermean.protocol.register.writer import InputState, Writer, WriterEffects
 
 MAX_SUSPENSION_SECONDS = INPUT_CALL_SECONDS / 2
@@ -66,6 +67,7 @@ MAX_BLOCKING_SECONDS = 2 * IDLE_ROUND_SECONDS
 """A suspension ends after this time if live calls wait for it."""
 MAX_COMMON_SILENCE_SECONDS = INPUT_CALL_SECONDS / 2
 """A silent issuer is kept for this long while most others are silent too."""
+_NONCE_SIZE = 7
 _CAUSE_RESULTS = {Cause.INVALID: WriteResult.UNAVAILABLE, Cause.OVER_BUDGET: WriteResult.OVER_BUDGET}
 
 
@@ -114,6 +116,8 @@ class Submitter:
         self._issuers = IssuerOrder(context)
         self._operations: dict[Attempt, _Operation] = {}
         self._closed_ids: set[bytes] = set()
+        self._repeatable_entries: dict[bytes, tuple[RequestKey, Entry]] = {}
+        """Per session, the entry of the latest attempt, if that was a manual one of this process."""
 
     @property
     def is_active(self) -> bool:
@@ -150,6 +154,9 @@ class Submitter:
             self._finish_call(call, WriteResult.CLOSED)
         return partial(self._finish_call, call, None)
 
+    def has_repeatable_entry(self, session_id: bytes) -> bool:
+        return session_id in self._repeatable_entries
+
     def is_awaiting_entries(self, session_id: bytes) -> bool:
         """Return whether this member's own request, or probably another's, is still to be registered."""
         return bool(self._calls.list_calls(session_id)) or self.load.has_recent_share(session_id)
@@ -166,6 +173,7 @@ class Submitter:
 
     def finish_session(self, session_id: bytes) -> None:
         self._closed_ids.discard(session_id)
+        self._repeatable_entries.pop(session_id, None)
         self.load.finish_session(session_id)
         self.floor_rounds.end_round(session_id)
         for call in self._calls.list_calls(session_id):
@@ -219,7 +227,8 @@ class Submitter:
     def handle_reply(self, holder: int, frame: frames.RegisterReply | frames.Receipt) -> None:
         if frame.reply is not None:
             self.reader.handle_reply(holder, frame.reply)
-            self._apply_effects(self.writer.handle_reply(holder, frame.reply))
+            nonce = frame.nonce if isinstance(frame, frames.RegisterReply) else 0
+            self._apply_effects(self.writer.handle_reply(holder, frame.reply, nonce))
             if operation := self._find_operation(frame.reply.version_digest):
                 if not frame.reply.is_accepted:
                     operation.refusing_holders.add(holder)
@@ -262,9 +271,30 @@ class Submitter:
             dealing.release_secrets()
             operation.dealing = None
             self.load.record_entry(operation.started_at_seconds, len(operation.attempt.session_ids))
-            self._apply_effects(self.writer.register_entry(operation.attempt, certificate))
-            self._begin_stage(operation)
+            self._begin_registration(operation, self.writer.register_entry(operation.attempt, certificate))
             self._schedule_attempts()
+
+    def _begin_registration(self, operation: _Operation, effects: WriterEffects) -> None:
+        self._apply_effects(effects)
+        for call in self._calls.list_first_calls(operation.attempt):
+            if call.input_digest and call.rank is Rank.MANUAL:
+                self._repeatable_entries[call.session_id] = call.request_key, operation.attempt.entry
+        self._begin_stage(operation)
+
+    def _find_repeated_entry(self, call: Call) -> Entry | None:
+        request_key, entry = self._repeatable_entries.get(call.session_id, (None, None))
+        is_superseded = self.writer.get_input(call.session_id).is_superseded
+        return entry if request_key == call.request_key and not is_superseded else None
+
+    def _repeat_entry(self, entry: Entry, calls: list[Call]) -> None:
+        nonce = int.from_bytes(self._services.host.generate_random_bytes(_NONCE_SIZE))
+        attempt = self.writer.repeat_entry(entry, {call.session_id for call in calls}, nonce)
+        for call in calls:
+            call.attempt = attempt
+        if attempt in self._operations:
+            self._begin_stage(self._operations[attempt])
+        else:
+            self._add_operation(attempt)
 
     def _suspend_operation(self, operation: _Operation, call: Call) -> bool:
         """Return whether the dealing of the ended `call` continues."""
@@ -286,7 +316,8 @@ class Submitter:
         """
         for operation in list(self._operations.values()):
             for ended_call in [item for item in operation.ended_calls if item.session_id == call.session_id]:
-                if not (call.is_repeat_of(ended_call) and self._calls.list_calls(call.session_id) == [call]):
+                is_repeat = call.request_key == ended_call.request_key
+                if not (is_repeat and self._calls.list_calls(call.session_id) == [call]):
                     self._remove_operation(operation)
                     return False
                 del operation.ended_calls[ended_call]
@@ -322,6 +353,7 @@ class Submitter:
     def _begin_attempts(self) -> None:
         """Let inputs accumulate while another attempt deals, unless that has stalled."""
         batches: dict[tuple[object, ...], list[Call]] = {}
+        repeats: dict[Entry, list[Call]] = {}
         ready_calls = self._calls.list_first_calls(None)
         is_holding = self._debouncer.is_holding and is_burst(
             ready_calls, self._services.clock.count_round_trips()
@@ -331,8 +363,12 @@ class Submitter:
                 self._fail_call(call, WriteResult.CLOSED)
             elif is_holding:
                 call.was_held = True
+            elif entry := self._find_repeated_entry(call):
+                repeats.setdefault(entry, []).append(call)
             elif call.build_witness is None or self.floor_rounds.request_attempt(call.session_id):
                 batches.setdefault(call.batch_key, []).append(call)
+        for entry, calls in repeats.items():
+            self._repeat_entry(entry, calls)
         for calls in sorted(batches.values(), key=lambda calls: calls[0].preemption_count):
             if calls[0].build_witness is None or self._reserve_dealing(calls):
                 self._begin_attempt(shed_oldest_calls(calls))
@@ -393,6 +429,7 @@ class Submitter:
         for call in calls:
             call.attempt = attempt
             self.floor_rounds.end_round(call.session_id)
+            self._repeatable_entries.pop(call.session_id, None)
         operation = self._add_operation(attempt)
         if issuer is None:
             self.writer.sign_version(attempt, self._context.generate_seed(), is_withdrawal=True)
@@ -411,6 +448,7 @@ class Submitter:
             except LimitExceededError:
                 self._fail_call(call, WriteResult.OVER_BUDGET)
             else:
+                self._repeatable_entries.pop(call.session_id, None)
                 self._apply_effects(effects)
                 self.writer.detach_call(attempt)
 
@@ -458,7 +496,9 @@ class Submitter:
         answered_holders = self.writer.shard.holder_weights.keys() - attempt.list_unanswered_holders()
         self._services.multicast_frame(
             operation.recipients.take_due_peers(answered_holders),
-            frames.Register(attempt.entry) if attempt.can_count else frames.PrepareWithdrawal(attempt.signed),
+            frames.Register(attempt.entry, attempt.nonce)
+            if attempt.can_count
+            else frames.PrepareWithdrawal(attempt.signed),
         )
 
     def _certify_if_promised(self, attempt: Attempt) -> None:
@@ -466,8 +506,7 @@ class Submitter:
         if operation is None or not attempt.is_promised:
             return
         if operation.dealing is None:
-            self._apply_effects(self.writer.register_withdrawal(attempt))
-            self._begin_stage(operation)
+            self._begin_registration(operation, self.writer.register_withdrawal(attempt))
         elif operation.dealing.distribution and operation.dealing.distribution.is_complete:
             self.writer.begin_certification(attempt)
             operation.load_seconds = min(operation.dealing.distribution.quorum_seconds, MAX_LOAD_SECONDS)

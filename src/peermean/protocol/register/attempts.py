@@ -70,6 +70,8 @@ class Attempt:
         """Whether an API call waits for it."""
         self.active_session_ids = set(session_ids)
         """The sessions in which it has no result yet."""
+        self.nonce = 0
+        """Only replies with it count."""
         self._shard = shard
         self._reset_verdicts()
 
@@ -88,6 +90,12 @@ class Attempt:
                 f"cannot enter stage {stage.name}"
             )
         self.stage = stage
+        self._reset_verdicts()
+
+    def restart_registration(self, session_ids: set[bytes], nonce: int) -> None:
+        """Serve new calls to `session_ids`, for which all earlier verdicts are too old."""
+        self.active_session_ids |= session_ids
+        self.nonce, self.is_live = nonce, True
         self._reset_verdicts()
 
     def count_reply(self, holder: int, reply: Reply) -> None:

@@ -12,7 +12,8 @@ the timers: it resends to `Attempt.list_unanswered_holders`, also for the attemp
 
 Only a live API call, which has the manual rank, goes above a version that a holder has shown. Without a
 certificate, an attempt ends with its call or its process: only the writer can assemble or release one. A
-certified entry is resent unchanged, until refusals rule out a quorum.
+certified entry is resent unchanged, until refusals rule out a quorum. A call that repeats its request needs
+only a write quorum of new acknowledgements (`repeat_entry`).
 The sessions of one attempt share a rank, so manual and automatic submissions are never batched together.
 Each of their calls must have begun before the attempt. Finish a session's migrated write before a manual one
 begins: even an abandoned manual attempt blocks every automatic one.
@@ -186,6 +187,18 @@ class Writer:
         self.begin_certification(attempt)
         return self.register_entry(attempt, self._sign(compute_withdrawal_statement(attempt.signed.version)))
 
+    def repeat_entry(self, entry: Entry, session_ids: set[bytes], nonce: int) -> Attempt:
+        """Start the second phase of `entry` again, for manual calls that repeat its request.
+
+        It must be the latest attempt of `session_ids`. `nonce` must be random.
+        """
+        attempt = self.find_attempt(entry.signed.version.digest)
+        if attempt is None:
+            attempt = Attempt.from_entry(self.shard, entry, set())
+            self.attempts.append(attempt)
+        attempt.restart_registration(session_ids, nonce)
+        return attempt
+
     def record_shown(self, session_id: bytes, shown: Version) -> WriterEffects:
         """Note a verified version of another disk or process."""
         effects, record = WriterEffects(), self.get_input(session_id)
@@ -198,11 +211,11 @@ class Writer:
         self._store_input(replace(self.get_input(session_id), floor=floor), effects)
         return effects
 
-    def handle_reply(self, holder: int, reply: Reply) -> WriterEffects:
+    def handle_reply(self, holder: int, reply: Reply, nonce: int = 0) -> WriterEffects:
         self.shard.check_holder(holder)
         effects = WriterEffects()
         attempt = self.find_attempt(reply.version_digest)
-        if attempt is None:
+        if attempt is None or attempt.nonce != nonce:
             return effects
         self._verify_reply(attempt, reply)
         attempt.count_reply(holder, reply)
@@ -276,8 +289,11 @@ class Writer:
         for session_id in sorted(attempt.active_session_ids.intersection(results)):
             attempt.active_session_ids.remove(session_id)
             result = results[session_id]
-            if result in _FAILURES and self.get_input(session_id).state is InputState.PENDING:
+            is_pending = self.get_input(session_id).state is InputState.PENDING
+            if result in _FAILURES and is_pending:
                 result = WriteResult.UNDECIDED
+            elif result is WriteResult.UNDECIDED and not is_pending:  # The repeat of a committed entry.
+                result = WriteResult.UNAVAILABLE
             effects.results.append(SessionResult(attempt, session_id, result))
             if result is WriteResult.COMMITTED:
                 self._store_input(replace(self.get_input(session_id), is_committed=True), effects)
