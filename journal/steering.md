@@ -49,7 +49,7 @@ What stays out of reach:
 - **Ten liars** are 40% of a typical lane. One more member may change a segment's share by `2 / n`, and changes the minority's share `x` by `(1 - x) / n`. So a share needs at least the interval from 36% to 64% to get from 0 to 1.
   Shifting that interval would resist high liars at the cost of low ones and of two equal groups. That was not built.
 - **The period of a move.** One or two honest members in a band's second outer segment send what two liars beside equal costs send, and that segment is 45% of the mean wide. The slack inside the core is unknown, because the core has one sum.
-- **Eight carriers.** Two on each side must not count. In a simulation of the noise and the grid, the best linear function of the other four had 1.45 times the error of the plain mean.
+- **Costs of a few units.** Seven members on one knot and two on the next may be equal costs and two liars, so the mean must be that knot.
 
 | Further cause that the search found | Ratio | Change |
 |---|---|---|
@@ -60,6 +60,25 @@ What stays out of reach:
 
 A lane that was withheld for cancellation first got the same folded grid again, and stayed withheld. It now keeps a provisional band while it is split.
 The larger fill of the cap was first applied to grids too. Interpolating tiers then tripled the error of weights within the cap.
+
+### Thin lanes
+
+This page claimed that 8 carriers must lose 40%, because two on each side must not count. That was wrong: they must not count only if the others' range is 0.
+A quadratic program over all histograms of 5 to 8 members on 7 knots, under the bound, gave an error of 2.11% against 2.08% for the plain mean.
+
+The slack above is per segment, and so is 0 for a segment with one or two members. But a member above the median barely changes the segments below it, so with 7 to 10 members on a grid those now lend their width.
+
+| Carriers | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|
+| First error relative to format 5, before | 1.12 | About 1.45 | 1.40 | Not measured | Not measured |
+| Now | 1.12 | **1.24** | 1.14 | 1.09 | 1.0 |
+
+The factors come from a search, and there is no proof. `test_winsorizing.py` tries every histogram on 7 knots, and a hill climb over the steps of 8 knots found at most 1.99.
+Factors of 1 and 2 for 9 members passed on even grids, and reached 2.07 on uneven ones. A factor of 1 for groups among 7 reached 2.64, because the smallest trim grows from 6 to 7 members.
+The lent slack is not monotonic in the costs, so `influence` takes it to be unlimited.
+
+On a band, lending only from a proven range took the period of a move by +60% from 1.39 to 1.19 times format 5's error, and left -25% and +30% at 1.25 and 1.4.
+Lending from the core too gave 0.94, 1.2 and 1.11 for -25%, +30% and +60%, but 9.0% instead of 7.5% of the searched lanes then exceeded `2R / n`. Neither was kept.
 
 ## Prices from a table
 

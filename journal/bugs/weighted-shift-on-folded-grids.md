@@ -8,7 +8,8 @@
 And the weights' shift was limited by the most extreme contribution, so one liar released the whole error that cancelled members cause in the waves.
 
 **Fix.** A lane with a cancelled pair, under 7 other members and quartiles at least 6 steps apart is withheld once as `coarse_grid`.
-The shift is limited to what capped weights can add to the winsorized costs. The largest searched ratio is 3.3, and the first weighted error is unchanged (5.0% against 5.0%).
+The shift is limited to what capped weights can add to the winsorized costs. It also fades to 0 as the cancelled members reach a half.
+The largest searched ratio fell from 5.7 to 3.0, and on markets built to cancel from 5.0 to 2.7 (55 in format 5). There the share over the bound fell from 4.8% to 1.2%, and the first weighted error is unchanged (5.0% against 5.0%).
 
 **Failed.** Withholding every split lane with over a tenth cancelled let five liars withhold 10% of a new topic's lanes, and did not lower the largest ratio.
 

@@ -4,44 +4,18 @@ from dataclasses import replace
 
 import numpy as np
 
-from peermean.frozen.version5.plan import Version5Plan
-from peermean.testing import topic as topics
 from peermean.testing.topic import Topic
 from tests.open_bugs.test_statistics import expect_failure
 from tests.statistics.curve_markets import list_liars
-from tests.statistics.markets import compute_errors, generate_table
-from tests.statistics.pooling import create_topics, get_columns, run_sessions
+from tests.statistics.markets import generate_table
 from tests.statistics.price_markets import create_market
 from tests.statistics.steering import search_shifts
-from tests.statistics.support import create_spec, create_submissions
-
-LANE_COUNT = 400
-SPEC = create_spec([(400, 12_000)] * LANE_COUNT, mode="protected")
+from tests.statistics.test_thin_means import compare_errors, compare_first_errors
 
 
-def generate_costs(member_count):
-    generator = np.random.default_rng(0)
-    centers = generator.uniform(130_000, 240_000, LANE_COUNT)
-    return np.rint(centers * generator.lognormal(0, 0.18, (member_count, LANE_COUNT)))
-
-
-def compare_errors(monkeypatch, spec, periods, expected):
-    """Return the median error in the last of `periods`, relative to that of format 5."""
-
-    def measure_error():
-        copies = create_topics(8)
-        *_, sessions = (run_sessions(copies, spec, submissions) for submissions in periods)
-        return np.median(compute_errors(get_columns(sessions, "mean"), expected))
-
-    error = measure_error()
-    monkeypatch.setattr(topics, "Plan", Version5Plan)
-    return error / measure_error()
-
-
-@expect_failure("trimming two members on each side leaves half of the lane")
-def test_first_mean_of_eight_carriers_loses_at_most_a_fifth_of_its_accuracy(monkeypatch):
-    costs = generate_costs(8)
-    assert compare_errors(monkeypatch, SPEC, [create_submissions(costs)], costs.mean(axis=0) / 100) <= 1.2
+@expect_failure("trimming two members on each side leaves three")
+def test_first_mean_of_seven_carriers_loses_at_most_a_fifth_of_its_accuracy(monkeypatch):
+    assert compare_first_errors(monkeypatch, 7, 400) <= 1.2
 
 
 @expect_failure("the trim also removes members that a coarse outer segment has rounded outward")

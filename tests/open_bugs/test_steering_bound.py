@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from tests.open_bugs.test_statistics import expect_failure
-from tests.statistics.steering import search_shifts
+from tests.statistics.steering import generate_cancelling_costs, search_shifts
+from tests.statistics.test_folded_grids import search_weighted_ratios
 
 
 def find_max_ratio(*arguments):
@@ -20,6 +21,11 @@ def test_bound_holds_on_a_band(kind):
 @expect_failure("the mean of a folded grid lacks the members that cancel, so each other one weighs more")
 def test_bound_holds_on_a_folded_grid():
     assert find_max_ratio("mean", "narrow", 1500, False) <= 2
+
+
+@expect_failure("the weights' shift comes on top of that of a folded grid's mean")
+def test_bound_holds_for_a_weighted_price_of_groups_that_cancel():
+    assert np.nanmax(search_weighted_ratios(100, generate_cancelling_costs)) <= 2
 
 
 @expect_failure("a price is published if the bound holds for a range of a band's half-width")

@@ -78,6 +78,16 @@ def generate_costs(generator, lane_count, bounds):
     return np.arange(MAX_COUNT)[:, np.newaxis] < counts, np.rint(np.clip(costs, *np.multiply(bounds, 100)))
 
 
+def generate_cancelling_costs(generator, lane_count, bounds):
+    """Like `generate_costs`, with 5 to 80 carriers in two groups that are half of a narrow grid apart."""
+    size = MAX_COUNT, lane_count
+    counts = np.exp(generator.uniform(np.log(5), np.log(80), lane_count)).astype(int)
+    costs = generator.uniform(52_000, 135_000, lane_count)
+    costs = costs * np.where(generator.random(size) < generator.uniform(0, 1, lane_count), 4.44, 1)
+    costs *= generator.lognormal(0, generator.uniform(0.02, 0.2, lane_count), size)
+    return np.arange(MAX_COUNT)[:, np.newaxis] < counts, np.rint(np.clip(costs, *np.multiply(bounds, 100)))
+
+
 def generate_submissions(generator, kind, present, costs):
     weights = generator.lognormal(0, generator.uniform(0, 1.2, costs.shape[1]), costs.shape)
     if not kind.endswith("curves"):
@@ -110,13 +120,15 @@ def create_budgets(costs, group_size, share):
     )
 
 
-def search_shifts(kind, range_name, lane_count, has_history, seed, claim_count=16, budget=None):
+def search_shifts(
+    kind, range_name, lane_count, has_history, seed, claim_count=16, budget=None, generate=generate_costs
+):
     """Return the largest `Shifts` by one liar and by two. The history is that of a market that has moved.
 
     `budget` is the size of the groups of lanes with a budget each, and its share of their median costs.
     """
     generator, (figure, fields) = np.random.default_rng(seed), KINDS[kind]
-    present, costs = generate_costs(generator, lane_count, RANGES[range_name])
+    present, costs = generate(generator, lane_count, RANGES[range_name])
     if budget:
         constraints = create_budgets(np.nanmedian(np.where(present, costs, np.nan), axis=0) / 100, *budget)
         fields = fields | {"objective": msgspec.structs.replace(fields["objective"], constraints=constraints)}

@@ -11,7 +11,7 @@ from peermean.testing.levels import is_publishable
 from peermean.testing.topic import Topic
 from tests.statistics.liars import claim_maximum
 from tests.statistics.pooling import create_topics, get_columns, run_sessions
-from tests.statistics.steering import search_shifts
+from tests.statistics.steering import generate_cancelling_costs, generate_costs, search_shifts
 from tests.statistics.support import create_spec, create_submissions
 
 MEMBER_COUNT, LANE_COUNT = 950, 2000
@@ -46,14 +46,15 @@ def test_margin_covers_a_minority_that_cancels(member_count, minority_count, maj
     assert np.mean(errors <= get_columns(sessions, "margin")) >= 0.93
 
 
-def search_weighted_ratios(seed):
-    results = search_shifts("weighted price", "narrow", 1500, False, seed)
+def search_weighted_ratios(seed, generate):
+    results = search_shifts("weighted price", "narrow", 1500, False, seed, generate=generate)
     return np.concatenate([item.compute_adjusted_ratios("weighted price") for item in results])
 
 
+@pytest.mark.parametrize("generate", [generate_costs, generate_cancelling_costs])
 @pytest.mark.parametrize("seed", range(100, 103))
-def test_members_that_cancel_give_no_member_a_jump_in_a_weighted_price(seed):
-    assert np.nanmax(search_weighted_ratios(seed)) <= 4
+def test_members_that_cancel_give_no_member_a_jump_in_a_weighted_price(seed, generate):
+    assert np.nanmax(search_weighted_ratios(seed, generate)) <= 4
 
 
 def test_one_member_does_not_choose_between_two_thin_groups_if_a_pair_cancels():

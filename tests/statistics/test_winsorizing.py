@@ -1,5 +1,7 @@
 """The winsorized mean of two groups meets the bound on one member's shift at every count."""
 
+from itertools import combinations_with_replacement
+
 import numpy as np
 import pytest
 
@@ -32,3 +34,25 @@ def test_liars_move_the_mean_of_two_groups_by_at_most_twice_their_distance_over_
             added = liar_count * (np.arange(3) < level)[:, np.newaxis]
             means = compute_means(knots, segments + added, count + liar_count)
             assert np.abs(means - honest_means).max() <= max_shifts, (count, level)
+
+
+def list_segments(member_count, knot_count):
+    """Return a column for each way to put the members on the knots."""
+    levels = np.array(list(combinations_with_replacement(range(knot_count), member_count)))
+    return (levels > np.arange(knot_count - 1)[:, np.newaxis, np.newaxis]).sum(axis=2).astype(float)
+
+
+@pytest.mark.parametrize("count", range(5, 12))
+@pytest.mark.parametrize("seed", [*range(6), 51])
+def test_liars_move_no_thin_lane_by_over_twice_its_range_over_the_count(count, seed):
+    """The inner steps are equal for even seeds, and from 0.1% to a factor of 3 wide."""
+    generator = np.random.default_rng(seed)
+    steps = np.exp(generator.uniform(-7, 0, 4)) if seed % 2 else [(0.01, 0.08, 0.17)[seed // 2]] * 4
+    knots = 1000 * np.exp(np.cumsum([0, 0.7, *steps, 0.7]))
+    segments = list_segments(count, len(knots))
+    honest_means = compute_means(knots, segments, count)
+    ranges = np.diff(knots) @ ((segments > 0) & (segments < count))
+    for liar_count in (1, 2):
+        for added in list_segments(liar_count, len(knots)).T:
+            means = compute_means(knots, segments + added[:, np.newaxis], count + liar_count)
+            assert np.all(np.abs(means - honest_means) <= 2 * liar_count * ranges / count + 1e-9), added

@@ -38,9 +38,12 @@ class WinsorizedLane:
         smallest = self._trim(min_trim)
         shares = self._restore_band(smallest, plain, 1.2 * half_width)
         extra = self._bound_extra_shares(smallest, plain, min_trim)
+        lending_counts = count - self._located_fills.sum(axis=0)
         if self._integrate(shares) < self._integrate(smallest):
             extra = self._bound_extra_shares(1 - smallest, 1 - plain, min_trim)
-        shares = self._limit_distance(shares, smallest, float(self._widths @ extra))
+            lending_counts = count - lending_counts
+        radius = float(self._widths @ extra) + self._compute_lent_slack(lending_counts)
+        shares = self._limit_distance(shares, smallest, radius)
         move = abs(self._widths[core] @ (plain[core] - 0.5))
         for trim, max_share, pulls in ((5, 0.5, (0.42, 0)), (12, 0.3, (1, 0.2)), (math.inf, 0.3, (1, 1))):
             share = min(trim / count, max_share)
@@ -79,6 +82,21 @@ class WinsorizedLane:
         extra: FloatArray = 0.95 * np.maximum(np.minimum(limits, 1) - trimmed, 0)
         extra[self._core] = 0
         return extra
+
+    def _compute_lent_slack(self, lending_counts: FloatArray) -> float:
+        """`lending_counts` are the members on the side of each segment from which the mean moves away."""
+        count, group_width, single_width, opposite_width = len(self._located_fills), 0.0, 0.0, 0.0
+        for width, side_count in zip(self._widths, np.rint(lending_counts), strict=True):
+            if side_count == 1:
+                single_width += width
+            elif 2 <= side_count < count / 2:
+                group_width += width * min(count / 2 - side_count, 1)
+            elif 2 <= count - side_count < count / 2:
+                opposite_width += width
+        if self._core or not 7 <= count <= 10:
+            return 0
+        group_factor, single_factor = {7: (0.2, 2), 8: (1, 2), 9: (0.6, 1.2), 10: (0.5, 1)}[count]
+        return (group_factor * group_width + single_factor * min(single_width, opposite_width)) / count
 
     def _limit_distance(self, shares: FloatArray, target: FloatArray, radius: float) -> FloatArray:
         distance = abs(self._integrate(shares) - self._integrate(target))

@@ -88,7 +88,8 @@ class ClassSums:
             rows = read_rows(name) / lane_format.weight_steps
             rows = sums.weights[name] = rows.reshape(-1, 1 + lane_format.product_count, len(counts))
             if not lane_format.core:
-                sums.tiers[name] = TierEstimate.from_sums(lane_class, sums.counts, segments, sums.means, rows)
+                tier = TierEstimate.from_sums(lane_class, sums.counts, segments, sums.means, rows)
+                sums.tiers[name] = _reduce_shifts(tier, sums) if lane_format.is_folded else tier
             else:
                 rows[0, 1:] /= lane_class.steps[lane_class.core_rows]
         return sums
@@ -169,8 +170,11 @@ class ClassSums:
     def winsorized(self) -> FloatArray:
         """`segments` after moving the outlying members inward."""
         counts, cancelled_counts = self.counts, self.counts - self.known_counts
+        direction = (-1 if self.is_lowest else 1) * bool(np.any(self.removed_counts))
         variants = (
-            winsorize_segments(self.lane_class, counts, cancelled_counts, self.known_segments, magnitudes)
+            winsorize_segments(
+                self.lane_class, counts, cancelled_counts, self.known_segments, magnitudes, direction
+            )
             for magnitudes in self.magnitude_bounds or [self.lane_class.min_magnitudes]
         )
         winsorized: FloatArray = reduce(np.minimum if self.is_lowest else np.maximum, variants)
@@ -306,6 +310,17 @@ def read_field_rows(fields: dict[FieldName, IntegerArray], is_read: BooleanArray
     """Return a row for each field of `kind`, with 0 on the other lanes than `is_read`."""
     rows = [fields[name] for name in sorted(fields) if name[0] == kind]
     return np.array(rows, np.float64).reshape(-1, len(is_read)) * is_read
+
+
+def _reduce_shifts(tier: TierEstimate, sums: ClassSums) -> TierEstimate:
+    """The unweighted waves have the cancelled members at a wrong level, so the shift is 0 if half cancel."""
+    removed_shifts = tier.shifts * np.clip(2 * sums.cancelled_counts / sums.counts, 0, 1)
+    return replace(
+        tier,
+        shifts=tier.shifts - removed_shifts,
+        influences=tier.influences + 4 * np.abs(tier.shifts) / sums.counts,
+        hidden_shifts=tier.hidden_shifts + removed_shifts,
+    )
 
 
 def _compute_min_magnitudes(lower: ClassSums, upper: ClassSums) -> FloatArray:

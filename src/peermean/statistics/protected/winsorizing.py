@@ -10,6 +10,9 @@ segment, and multiplies the rest so that a large minority counts in full. Two pr
 Where the smallest trim changes a share by less, the slack gives an interval in which any mean has both
 properties. The mean that trims only beyond a band is limited to that, and then to an interval around the mean
 of each larger trim. A median of three values moves no more than they do, so larger cartels gain little.
+
+On a grid with 7 to 10 members, the trim covers most segments, and the interval is wider: a member above the
+median barely changes the segments below it, so those lend their slack if they prove an honest range.
 """
 
 import numpy as np
@@ -33,6 +36,9 @@ _MAX_SLOPE = 2
 _LARGER_TRIM_SLOPE = 1.9
 # With all of the smallest trim's slack, two groups would reach that slope exactly.
 _SLACK_SHARE = 0.95
+# By the number of members on a grid, the multiple of its width over the count that a segment lends: with
+# several members on its minority side, and with one.
+_LENT_FACTORS = np.array([(0, 0)] * 7 + [(0.2, 2), (1, 2), (0.6, 1.2), (0.5, 1), (0, 0)])
 # That slack undoes the trim within this many half-widths of its mean.
 _REACH = 1.2
 # A minimum magnitude can be 4 interquartile ranges, which a member also changes. This much of it counts.
@@ -45,10 +51,12 @@ def winsorize_segments(
     cancelled_counts: FloatArray,
     segments: FloatArray,
     min_magnitudes: FloatArray,
+    direction: int = 0,
 ) -> FloatArray:
     """Return a mixture of the trims of `segments`, which lack the cancelled members, scaled to all members.
 
-    The rows of the core stay as they are.
+    The rows of the core stay as they are. The lent slack is not monotonic in the costs, so a `direction` of 1
+    or -1 gives the highest or the lowest mean under any such slack.
     """
     core, counts = lane_class.format.core, total_counts - cancelled_counts
     min_counts = np.minimum(
@@ -59,9 +67,32 @@ def winsorize_segments(
         np.abs(add_rows((segments[rows] / counts - 0.5) * lane_class.widths[rows])) if core else 0 * counts
     )
     columns = counts, min_counts, compute_half_widths(total_counts), _MAGNITUDE_SHARE * min_magnitudes, moves
-    winsorized = _winsorize_lanes(lane_class.knots, segments, *columns, core.start, core.stop)
+    slacks = _compute_lent_slacks(lane_class, counts, segments, direction)
+    winsorized = _winsorize_lanes(lane_class.knots, segments, slacks, *columns, core.start, core.stop)
     scaled: FloatArray = winsorized * (total_counts / counts)
     return scaled
+
+
+def _compute_lent_slacks(
+    lane_class: LaneClass, counts: FloatArray, segments: FloatArray, direction: int
+) -> FloatArray:
+    """Return how much further the mean may be below that of the smallest trim, and above it.
+
+    A single member lends only as far as two on the other side do, so that two liars gain nothing.
+    """
+    factors = _LENT_FACTORS.take(counts.astype(np.int64), axis=0, mode="clip") * (not lane_class.format.core)
+    slacks, lanes = np.zeros((2, len(counts))), np.flatnonzero(factors[:, 0])
+    if direction:
+        slacks[int(direction > 0), lanes] = np.inf
+    elif len(lanes):
+        counts, widths = counts[lanes], lane_class.widths[:, np.newaxis, lanes]
+        sides = np.stack([segments[:, lanes], counts - segments[:, lanes]], axis=1)
+        group_widths = add_rows(widths * np.clip(np.minimum(sides - 1, counts / 2 - sides), 0, 1))
+        single_widths = add_rows(widths * (sides == 1))
+        minority_widths = add_rows(widths * ((sides >= 2) & (sides < counts / 2)))
+        single_widths = np.minimum(single_widths, minority_widths[::-1])
+        slacks[:, lanes] = (factors[lanes, 0] * group_widths + factors[lanes, 1] * single_widths) / counts
+    return slacks
 
 
 @compile_inline
@@ -100,10 +131,11 @@ def _mix_counts(kept: FloatArray, target: FloatArray, length: int, distance: flo
             kept[index] = target[index] + radius / abs(distance) * (kept[index] - target[index])
 
 
-@compile_kernel(INPUT_FLOAT_MATRIX, INPUT_FLOAT_MATRIX, *[INPUT_FLOATS] * 5, INTEGER, INTEGER)
+@compile_kernel(*[INPUT_FLOAT_MATRIX] * 3, *[INPUT_FLOATS] * 5, INTEGER, INTEGER)
 def _winsorize_lanes(
     knots: FloatArray,
     segments: FloatArray,
+    slacks: FloatArray,
     counts: FloatArray,
     min_trims: FloatArray,
     half_widths: FloatArray,
@@ -132,7 +164,8 @@ def _winsorize_lanes(
             length += 1
 
         center = origin + _add_products(effects, smallest, length)
-        reach, lower, upper = _REACH * half_width * max(abs(center), min_magnitudes[lane]), 0.0, 0.0
+        reach = _REACH * half_width * max(abs(center), min_magnitudes[lane])
+        lower, upper = -slacks[0, lane], slacks[1, lane]
         for index in range(length):
             minority, size, start = minorities[index], smallest[index], knots[rows[index], lane]
             stop = knots[rows[index] + 1, lane]
