@@ -39,4 +39,4 @@ with start_alliance() as clients:
         rows = ["lane,cost,volume", f"CHI-ATL,{2300 + 40 * index},30", f"ATL-CHI,{1500 + 20 * index},30"]
         client.submit_file(session_id, "\n".join([*rows, f"headhaul premium,{400 + 10 * index},15"]).encode())
     for name, lane in finish_session(clients, session_id).items():
-        print(f"{name}: coupled price {lane.price:.2f}")
+        print(f"{name}: coupled {format_price(lane)}")

@@ -146,7 +146,7 @@ The target says to withhold them, so they now get [the same check](bugs/linked-p
 
 With a grid's `weighted_mean_influence` as the lane's shift, 76% of the first prices were withheld, because that bound is loose.
 Checking a thin lane while it is still open would be exact, but would withhold the accurate prices and publish those with the substitute.
-The check follows a shift through one row only. A lane that it withholds can pass the shift on to a second row.
+The check follows an ordinary shift through one row, and the jump of a closed or folded lane through four.
 
 ## What remains
 

@@ -82,7 +82,8 @@ def run_with_thin_lane(carrier_count, mean_price, default_price=None, other_cons
     submissions = create_submissions(np.full((20, 5), 200_000), present=present)
     session = Topic().run_session(msgspec.structs.replace(spec, lanes=lanes), submissions)
     assert session.lanes[0].count == carrier_count
-    assert session.get_column("price")[3:].sum() == pytest.approx(3000)
+    if not other_constraints:
+        assert session.get_column("price")[3:].sum() == pytest.approx(3000)
     return session
 
 
@@ -184,3 +185,11 @@ def test_coupled_difference_may_move_with_its_terms():
     spec = create_spec([(400, 6000), (400, 6000), (0, 2000)], mode="protected", objective=objective)
     submissions = create_submissions(np.outer(np.linspace(0.8, 1.2, 12), [220_000, 200_000, 20_000]))
     assert list_reasons(Topic().run_session(spec, submissions)) == [None] * 3
+
+
+@pytest.mark.parametrize("penalty", [1, 2])
+def test_prices_are_withheld_if_a_substitute_reaches_them_through_a_second_row(penalty):
+    constraints = [Constraint({"L2": 1, "L3": -1}, 0, 0)]
+    opened, closed = (run_with_thin_lane(count, 1600, 500, constraints, penalty) for count in (5, 4))
+    assert opened.lanes[3].price is not None
+    assert closed.lanes[3].withheld_reason == "unstable_price"

@@ -64,9 +64,8 @@ def find_unstable_solutions(tables: LinkedTables, problem: JointProblem, solutio
         is_near_free_price | ~is_binding | (tables.growth_shares > _MAX_GROWTH_SHARE)
     )
     is_unstable: BooleanArray = (free_shifts > tables.max_shifts).any(axis=0)
-    is_checked_term = (
-        is_binding_term | (np.bincount(constraints.rows, tables.jumps[-1, columns]) > 0)[constraints.rows]
-    )
+    clusters = constraints.clusters[0]
+    is_checked_term = is_binding_term | np.isin(clusters, clusters[tables.jumps[-1] > 0])[columns]
     if not is_checked_term.any():
         return is_unstable
     levels = -problem.cost_scales * constraints.multiply_transposed(solution.multipliers)
@@ -86,7 +85,7 @@ def find_unstable_solutions(tables: LinkedTables, problem: JointProblem, solutio
         compliances = shifts / (member_count * caps)
         shifts = np.maximum(shifts, free_shifts[member_count - 1]) * (tables.caps > 0)
         term_shifts = PROPAGATED_SHARE * propagate_shifts(
-            constraints, prices, shifts + tables.jumps[member_count - 1], compliances
+            constraints, prices, shifts, tables.jumps[member_count - 1], compliances
         )
         # An inequality with a small multiplier can stop binding, and then does not hold the lane.
         can_release = is_binding_term & is_inequality_term & (np.abs(levels) <= member_count * caps)[columns]

@@ -31,8 +31,8 @@ def find_unstable_means(
     means, totals, compliances, shifts, max_shifts = merge_columns(classes, read_rows)[:, constraints.lanes]
     # A member's weight also changes its lane's share of what the rows cut.
     shifts = (np.minimum(shifts, max_shifts) + np.abs(prices - means) / totals) * (compliances > 0)
-    shifts += np.maximum(jumps[0], jumps[1] / LIAR_BOUND_COUNT)
-    term_shifts = PROPAGATED_SHARE * propagate_shifts(constraints, prices, shifts, compliances)
+    jumps = np.maximum(jumps[0], jumps[1] / LIAR_BOUND_COUNT)
+    term_shifts = PROPAGATED_SHARE * propagate_shifts(constraints, prices, shifts, jumps, compliances)
     limits = constraints.add_coupled_terms(max_shifts)[constraints.columns]
     return np.bincount(constraints.columns, term_shifts > limits) > 0
 
