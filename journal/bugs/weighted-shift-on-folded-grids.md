@@ -16,3 +16,5 @@ The largest searched ratio fell from 5.7 to 3.0, and on markets built to cancel 
 **Test.** `tests/statistics/test_folded_grids.py`.
 
 **Cost.** 1.1% more of the searched narrow lanes are withheld in a first period.
+
+The first version also applied the new limit to the bounds without one member. It is not monotonic in the costs, so a liar exceeded `weighted_mean_influence` on 11 of 11,700 thin lanes. `test_thin_means.py` has that case.

@@ -254,13 +254,15 @@ class ClassSums:
         if name not in self.tiers:
             return 0.0
         shifts = self.tiers[name].shifts
-        if self.original_means is not None:
-            shifts = shifts + _REGROUPING_SHARE * (self.means - self.original_means)
         shares, fills = self.winsorized / self.counts, compute_target_fills(self.counts)
         lower, upper = (
             self.lane_class.integrate_shares(np.clip(item, 0, 1))
             for item in (1 - (1 - shares) / fills, shares / fills)
         )
+        if self.original_means is not None:
+            shifts = shifts + _REGROUPING_SHARE * (self.means - self.original_means)
+            # The limits are not monotonic in the costs, so they may only widen a bound.
+            lower, upper = (lower - np.inf, upper) if self.is_lowest else (lower, upper + np.inf)
         limited_shifts: FloatArray = np.clip(shifts, lower - self.means, upper - self.means)
         return limited_shifts
 
