@@ -171,6 +171,7 @@ def test_frame_whose_decoding_raises_keeps_the_writes_of_earlier_frames(monkeypa
     with monkeypatch.context() as patch:
         patch.setattr(node.engine, "decode_frame", mock.Mock(side_effect=[close, InjectedError]))
         node.execute(node.host, lambda: node.engine.receive_frames(ORGANIZER, [b"close", b"other"]))
+    simulation.run_for(node.max_commit_seconds)
     assert (node.abort_count, simulation.get_status(MEMBER, session.id)) == (0, "running")
 
 

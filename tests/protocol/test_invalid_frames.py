@@ -87,6 +87,7 @@ def test_catch_up_requests_have_a_quota():
 def test_only_the_organizer_closes_a_session(signer, is_closed):
     injector = Injector()
     injector.inject_frame(NEIGHBOR, sign_close(IDENTITIES[signer], frames.Close(injector.session_id)))
+    injector.simulation.run_for(0.01)  # A status shows only a durable close.
     assert (injector.get_status().status != "open") == is_closed
 
 
