@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 
+from peermean.protocol.lineage import roster_exchange
 from peermean.protocol.lineage.roster_exchange import ROSTER_EXCHANGE_TAG
 from peermean.protocol.register import writer
 from peermean.protocol.register.versions import MAX_VERSION_NUMBER
@@ -130,3 +131,17 @@ def test_new_key_requests_the_admission_of_an_older_session():
     wait_for_session(network, MEMBER, session_id)
     network.wait_for_acknowledgement(network.start_input(MEMBER, session_id))
     assert network.sum_counter("protocol_violations") == 0
+
+
+def test_new_key_reaches_a_session_that_is_older_than_one_round_of_replies(monkeypatch):
+    monkeypatch.setattr(roster_exchange, "MAX_REPLIES_PER_ROUND", 2)
+    network = Network()
+    network.submit_inputs(session_id := network.announce_session("1"))
+    for index in range(5):
+        network.amend_roster(policy={"board_veto_count": 4 + index})
+    change_key(network, MEMBER, is_rotation=False)
+    wait_for_session(network, MEMBER, session_id)
+    call = network.start_request(MEMBER, session_id, lambda owner: owner.withdraw_input(session_id))
+    network.wait_for_acknowledgement(call)
+    assert network.finish_session(session_id, MEMBERS) == OTHERS
+    assert network.roster_violation_count == 0

@@ -41,6 +41,7 @@ class PredecessorFetcher:
     def handle_round(self, source_names: Sequence[str]) -> None:
         self._silent_round_count += 1
         if self.source_name is not None and self._silent_round_count <= TIMEOUT_ROUNDS:
+            self._send_request(self.source_name)  # The source drops those beyond its limit per round.
             return
         self.source_name, self._rosters = None, [self._lineage.first]
         if source_names and self._needs_predecessor():
@@ -48,7 +49,9 @@ class PredecessorFetcher:
             self._request_predecessor(source_names[self._attempt_count % len(source_names)])
 
     def add_document(self, name: str, document: RosterDocument) -> None:
-        """Take the answer of `name`, which must be `source_name`."""
+        """Take the answer of `name`, which must be `source_name`. A repeated one is ignored."""
+        if document.draft.version >= self._rosters[-1].version:
+            return
         self.source_name = None
         try:
             if compute_roster_id(document) != self._rosters[-1].draft.previous_id:
@@ -74,4 +77,7 @@ class PredecessorFetcher:
 
     def _request_predecessor(self, name: str) -> None:
         self.source_name, self._silent_round_count = name, 0
+        self._send_request(name)
+
+    def _send_request(self, name: str) -> None:
         self._send_fetch(name, self._rosters[-1].version - 1, self._rosters[-1].draft.previous_id)
