@@ -66,10 +66,10 @@ def time_out_before_the_certificate(network, session_id):
 
 @pytest.mark.parametrize(
     ("revision", "delay_seconds", "expected_attempt_count"),
-    [(0, 1, 1), (1, 1, 2), (0, MAX_SUSPENSION_SECONDS + 1, 2)],
+    [(0, 1, 1), (1, 1, 2), (0, MAX_SUSPENSION_SECONDS + 1, 1)],
     ids=["repeat", "correction", "late repeat"],
 )
-def test_only_a_prompt_repeat_resumes_the_dealing_of_a_failed_call(
+def test_only_a_repeat_resumes_the_dealing_of_a_failed_call(
     network, revision, delay_seconds, expected_attempt_count
 ):
     session_id = network.open_session(OTHERS)

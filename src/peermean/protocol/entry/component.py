@@ -236,6 +236,7 @@ class EntryComponent(Component):
     def _record_share(self, sharing_id: SharingId, session_ids: Sequence[bytes]) -> None:
         if sharing_id.role in (Role.INPUT, Role.MASK):
             self.submitter.load.record_share(session_ids)
+            self.context.record_entry_share(session_ids)
         if sharing_id.role is Role.INPUT:
             self.submitter.load.record_input_share(sharing_id.version_digest)
 

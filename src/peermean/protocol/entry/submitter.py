@@ -11,8 +11,8 @@ that keeps losing its oldest call is retried without its older half.
 An owner has one dealing at a time, unless that has stalled, and `load` paces them. So a backlog forms larger
 batches, and no further entries.
 
-A long dealing can take more than one call. So it is *suspended* at the end of any of its calls: it continues
-for a while, but its certificate is stored only once repeats of all those requests have resumed it.
+A long dealing can take more than one call. So it is *suspended* at the end of any of its calls: it continues,
+but its certificate stays in memory until repeats of all those requests have resumed it.
 A repeat that arrives after the certificate deals nothing, and registers the same entry again.
 """
 
@@ -61,10 +61,10 @@ from peermean.protocol.register.attempts import Attempt, Stage, WriteResult
 from peermean.protocol.register.versions import Entry, Rank
 from peermean.protocol.register.writer import InputState, Writer, WriterEffects
 
-MAX_SUSPENSION_SECONDS = INPUT_CALL_SECONDS / 2
-"""For the client to send its file again, and for the node to read it."""
-MAX_BLOCKING_SECONDS = 2 * IDLE_ROUND_SECONDS
-"""A suspension ends after this time if live calls wait for it."""
+MAX_SUSPENSION_SECONDS = 3 * INPUT_CALL_SECONDS
+"""For a suspended dealing to get its certificate. That then costs nothing, and has no timeout."""
+MIN_BLOCKING_SECONDS = 2 * IDLE_ROUND_SECONDS
+"""Live calls wait this long for a suspended attempt, or half as long as it had run before."""
 MAX_COMMON_SILENCE_SECONDS = INPUT_CALL_SECONDS / 2
 """A silent issuer is kept for this long while most others are silent too."""
 _NONCE_SIZE = 7
@@ -80,6 +80,8 @@ class _Operation:
     """Monotonic."""
     dealing: InputDealing | None = None
     """None for a withdrawal, and from the certificate on."""
+    certificate: bytes | None = None
+    """Until the writer stores it."""
     is_durable: bool = False
     """Whether the writes of the current stage are durable, so that its requests may leave."""
     refusing_holders: set[int] = field(default_factory=set)
@@ -93,6 +95,8 @@ class _Operation:
     """The time that the receipts took. A `Register` waits in the same queues."""
     ended_calls: dict[Call, float] = field(default_factory=dict)
     """Those that keep the dealing suspended, each with the monotonic time of its end."""
+    unawaited_at_seconds: float = 0.0
+    """The monotonic time at which it was last suspended without blocking a live call."""
 
 
 class Submitter:
@@ -199,7 +203,7 @@ class Submitter:
                 self._split_operation(operation)
             else:
                 self._check_timeouts(operation)
-        for operation in self._operations.values():
+        for operation in [item for item in self._operations.values() if item.certificate is None]:
             certification = operation.dealing and operation.dealing.certification
             backoff, load_seconds = operation.backoff, LOAD_FACTOR * operation.load_seconds
             if certification.widen_if_due() if certification else backoff.consume_expiry(load_seconds):
@@ -264,15 +268,15 @@ class Submitter:
 
     def _register_if_certified(self, operation: _Operation) -> None:
         dealing = operation.dealing
-        certificate = (
-            dealing.certification.collector.certificate if dealing and dealing.certification else None
-        )
-        if dealing and certificate and not operation.ended_calls:
+        if dealing and dealing.certification and (certificate := dealing.certification.collector.certificate):
             dealing.release_secrets()
-            operation.dealing = None
+            operation.dealing, operation.certificate = None, certificate
             self.load.record_entry(operation.started_at_seconds, len(operation.attempt.session_ids))
-            self._begin_registration(operation, self.writer.register_entry(operation.attempt, certificate))
             self._schedule_attempts()
+        if operation.certificate and not operation.ended_calls:
+            effects = self.writer.register_entry(operation.attempt, operation.certificate)
+            operation.certificate = None
+            self._begin_registration(operation, effects)
 
     def _begin_registration(self, operation: _Operation, effects: WriterEffects) -> None:
         self._apply_effects(effects)
@@ -298,14 +302,23 @@ class Submitter:
 
     def _suspend_operation(self, operation: _Operation, call: Call) -> bool:
         """Return whether the dealing of the ended `call` continues."""
-        if not (operation.dealing and operation.dealing.distribution and call.input_digest):
+        has_shares = operation.certificate or (operation.dealing and operation.dealing.distribution)
+        if not (has_shares and call.input_digest):
             return False
         operation.ended_calls[call] = self._services.host.get_monotonic_seconds()
         return True
 
     def _check_suspension(self, operation: _Operation) -> None:
-        max_seconds = MAX_BLOCKING_SECONDS if self._calls.has_calls else MAX_SUSPENSION_SECONDS
-        if self._services.host.get_monotonic_seconds() > min(operation.ended_calls.values()) + max_seconds:
+        now_seconds = self._services.host.get_monotonic_seconds()
+        ended_at_seconds = min(operation.ended_calls.values())
+        if not (
+            self._calls.has_calls if operation.dealing else self._calls.list_first_calls(operation.attempt)
+        ):
+            operation.unawaited_at_seconds = now_seconds
+        blocking_seconds = now_seconds - max(ended_at_seconds, operation.unawaited_at_seconds)
+        run_seconds = min(ended_at_seconds - operation.started_at_seconds, INPUT_CALL_SECONDS)
+        is_expired = operation.dealing and now_seconds > ended_at_seconds + MAX_SUSPENSION_SECONDS
+        if is_expired or blocking_seconds > max(MIN_BLOCKING_SECONDS, run_seconds / 2):
             self._record_interruption(operation.attempt)
             self._remove_operation(operation)
 
@@ -336,7 +349,10 @@ class Submitter:
             return
         for attempt, operation in list(self._operations.items()):
             calls = self._calls.list_first_calls(attempt)
-            is_mergeable = all(item.batch_key == call.batch_key and not item.was_held for item in calls)
+            is_mergeable = all(  # A merge would add the calls that `shed_oldest_calls` has left out.
+                item.batch_key == call.batch_key and not (item.was_held or item.interruption_count)
+                for item in calls
+            )
             if attempt.stage is Stage.NUMBERED and is_mergeable:
                 self._remove_operation(operation)  # It has cost only the issuer's mask so far.
 
