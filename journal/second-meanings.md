@@ -28,3 +28,25 @@ Here the twin is a misread, which is worse than one saved option.
 | A matrix of whole dollars | A matrix of miles |
 | An unnumbered fee outside the date range | A late charge of the load above |
 | A cost merged over two lanes beside `Steel` | One load with two stops, which is named by a word. Accepting words failed 3 released tests |
+
+## Second reading
+
+These verdicts are model-made, by a reader that wrote none of the above. The argument proves something only if the twins have equal bytes, and only while a plain table must need no option.
+
+| Case | Verdict |
+|---|---|
+| `1873,25` | Holds. The loss is understated: a weighted session also takes 25 as the volume |
+| `scrubbed` | No proof: `tarped` has other bytes, so a longer list of words fixes each example. It is a failed attempt at a general fix |
+| Equal rows | Holds |
+| `98100` | Holds |
+| A cut at a line break | Holds for a first export. For a later one, it covers only the rows that the node has not seen |
+| A matrix of whole dollars, an unnumbered fee | Both hold |
+| `MPG`, `Acme Foods`, `Steel` | No proofs, for the reason given for `scrubbed`. They are choices of the safe side |
+
+Three more cases are open, and only the last has a proof.
+
+| Misread | Its twin | Refusing both |
+|---|---|---|
+| A deduction under an unknown name, in every row and above half of most costs | A market price beside each cost | Refused the public airfares of 36 of 37 carriers, together with the next row |
+| Such a deduction as a fraction with three decimals | A market share | The same |
+| A first window that also has an older load (WC11) | A complete export whose period starts with days without loads | Leaves a small carrier's year-to-date export without an input in most months |

@@ -1,3 +1,6 @@
+import errno
+from pathlib import Path
+
 import pytest
 from msgspec.structs import replace
 
@@ -192,3 +195,19 @@ def test_roster_directory_accepts_only_the_predecessor_before_its_first_version(
         install_roster(tmp_path, fork)
     with pytest.raises(InvalidInputError, match="does not succeed"):
         repair_roster(tmp_path, fork)
+
+
+def test_roster_file_with_a_read_error_is_repaired(tmp_path, monkeypatch):
+    for roster in (FIRST, SECOND):
+        install_roster(tmp_path, roster)
+    path, read_bytes = get_roster_path(tmp_path, 1), Path.read_bytes
+    damaged_inode = path.stat().st_ino
+
+    def read_damaged_file(file):
+        if file.stat().st_ino == damaged_inode:
+            raise OSError(errno.EIO, "Input/output error")
+        return read_bytes(file)
+
+    monkeypatch.setattr(Path, "read_bytes", read_damaged_file)
+    assert repair_roster(tmp_path, FIRST)
+    assert [roster.version for roster in load_roster_directory(tmp_path)] == [1, 2]

@@ -98,3 +98,31 @@ def test_saved_row_counts_do_not_replace_the_volumes_of_another_file():
     assert save_options(template, spec, saved) is None
     with pytest.raises(InvalidInputError, match="set volume_source"):
         preview_file("Lane,Cost,Volume,Notes\nSEA-PDX,710,42,\n", spec, saved)
+
+
+@pytest.mark.parametrize(
+    ("header", "renamed_header", "cell", "options"),
+    [
+        ("Fuel", "Fuel Surcharge", "300", {"cost_column": ("Cost", "Fuel")}),
+        ("Equipment", "Trailer", "Van", {"filter_column": "Equipment", "filter_value": "Van"}),
+        ("Date", "Ship Date", "2027-03-04", {"date_column": "Date"}),
+        ("Miles", "Length", "2", {"distance_column": "Miles"}),
+        ("Notes", "Remarks", "round trip", {"value_meaning": "cost=times 0.5"}),
+    ],
+)
+def test_renamed_column_does_not_drop_a_saved_option_that_changes_costs(
+    header, renamed_header, cell, options
+):
+    spec, text = create_spec(), f"Lane,Cost,{renamed_header}\nSEA-PDX,700,{cell}\n"
+    saved = save_options(text.replace(renamed_header, header), spec, **options)
+    with pytest.raises(InvalidInputError, match=f"set {next(iter(options))} .* saved_options to ignore"):
+        preview_file(text, spec, saved)
+    assert read_lanes(text, spec, saved, saved_options="ignore") == [(700, None)]
+    assert read_lanes("Lane,Cost\nSEA-PDX,700\n", spec, saved) == [(700, None)]
+
+
+def test_file_with_other_columns_is_read_if_no_dropped_option_changes_costs():
+    spec, text = create_spec(), "Lane,Cost,Remarks\nSEA-PDX,700,round trip\n"
+    options = {"value_meaning": "cost=times 0.5"}
+    saved = save_options(text.replace("Remarks", "Notes"), spec, duplicates="mean", **options)
+    assert read_lanes(text, spec, saved, **options) == [(350, None)]

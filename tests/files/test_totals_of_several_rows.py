@@ -95,6 +95,7 @@ def test_ordinary_file_needs_no_further_option(text, options):
         ),
         ("Load,Lane,Amount|CHI-1001,CHI-ATL,1800|CM-2001,CHI-ATL,1500|DAL-3001,DAL-LAX,2400", "'CM-2001'"),
         ("Lane,Amount,Abzug|CHI-ATL,1900,1900.00|CHI-ATL,1800,0.00", "'abzug'"),
+        ("Lane,Amount,Abzug|CHI-ATL,1800,0.00" + "|CHI-ATL,1900,1900.00" * 3, "'abzug'"),
         ("Lane,Amount,Abzug|CHI-ATL,1900,0.05|CHI-ATL,1800,0.00", "'abzug'"),
         ("Load,Lane,Amount|CHI-1001,CHI-ATL,1800|CM-2001,CHI-ATL,1500|CM-2002,CHI-ATL,1400", "'CM-2001'"),
     ],

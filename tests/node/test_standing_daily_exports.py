@@ -69,7 +69,7 @@ def test_corrected_filter_applies_to_the_open_period(node, reads_same_file):
 def test_changed_options_do_not_admit_a_window(node):
     node.export_loads(WEEK[:4])
     node.restart_automation(read_options=OPTIONS | {"outliers": "keep"})
-    assert node.export_loads(WEEK[2:])[-1] in (550, None)
+    assert node.export_loads(WEEK[2:]) == [550, None]
     assert node.has_alert()
 
 
@@ -100,3 +100,35 @@ def test_month_without_rows_has_no_input_before_its_export(tmp_path, monkeypatch
     node = FollowingNode(tmp_path / "costs.csv", monkeypatch, "2027-01")
     assert node.export_data(b"date,lane,cost\n2026-12-15,SEA-PDX,500\n") == []
     assert node.export_loads([(1, 700), *WEEK]) == [700]
+
+
+def add_report_date(loads, day):
+    header, *rows = encode_loads(loads).splitlines(keepends=True)
+    return b"printed," + header + b"".join(b"2027-01-%02d 23:55,%b" % (day, row) for row in rows)
+
+
+def test_export_whose_rows_start_with_a_changing_value_is_followed(node):
+    for day, loads in enumerate((WEEK[:1], WEEK[:4], [*WEEK[:3], WEEK[4]], WEEK), 11):
+        costs = node.export_data(add_report_date(loads, day))
+    assert costs == [400, 550, 575, 700]
+    assert node.export_data(add_report_date([WEEK[0], *WEEK[2:-1], (10, 1400)], 15))[-1] == 800
+    assert not node.has_alert()
+
+
+@pytest.mark.parametrize("loads", [WEEK[:5], [(4, 900)] * 5 + WEEK[:5]])
+def test_truncated_export_with_a_report_date_does_not_count(node, loads):
+    node.export_data(add_report_date(WEEK, 11))
+    assert node.export_data(add_report_date(loads, 12)) == [700]
+    assert node.has_alert()
+
+
+def test_footer_is_no_longer_required_once_an_export_without_it_has_grown(node):
+    node.export_data(add_footer(WEEK[:3]))
+    assert node.export_loads(WEEK[:5]) == node.export_loads([(4, 450), *WEEK[1:5]]) == [500]
+    assert node.export_loads(WEEK) == [500, 700]
+    assert not node.has_alert()
+
+
+def test_last_load_that_is_deleted_after_the_period_no_longer_counts(node):
+    node.export_loads(WEEK)
+    assert node.export_loads([*WEEK[:-1], (11, 900)]) == [700, 650]

@@ -80,3 +80,8 @@ def test_final_line_break_is_recognized_in_each_encoding(node, encoding, line_br
 @parametrize_trigger("row_count", 7, 3, "text that is cut at a line break equals a shorter export")
 def test_first_export_that_is_cut_at_a_line_break_does_not_count(node, row_count):
     assert node.export_loads(WEEK[:row_count])[-1] in (700, None)
+
+
+@parametrize_trigger("cost", "", "500", "a complete export without loads on the first days is equal")
+def test_first_window_with_an_older_load_does_not_count(node, cost):
+    assert node.export_data(encode_loads(WEEK[2:]) + f"2026-11-20,SEA-PDX,{cost}\n".encode()) == [None]

@@ -35,3 +35,14 @@ def test_mexican_postal_code_matches_no_market(country):
     spec = create_spec("SEA-PDX", markets=(Market("SEA", ("981",)), Market("PDX", ("972",))))
     text = f"origin,origin country,destination,cost\n98100,{country},97201,1800\n"
     assert read_first_cost(text, spec) is None
+
+
+@parametrize_trigger("amount", "300.00", "1200.00", "a second price of each load has the same form")
+def test_deduction_under_an_unknown_name_is_not_ignored(amount):
+    text = f"lane,cost,abzug\nSEA-PDX,1900.00,{amount}\nSEA-PDX,2100.00,{amount}\n"
+    assert read_first_cost(text) in (None, 2000 - float(amount))
+
+
+@parametrize_trigger("share", "0.12", "0.125", "a market share has the same form")
+def test_fractional_deduction_under_an_unknown_name_is_not_ignored(share):
+    assert read_first_cost(f"lane,cost,abzug\nSEA-PDX,2000.00,{share}\n") in (None, 2000 * (1 - float(share)))

@@ -11,7 +11,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from peermean.documents import create_directory, save_document
-from peermean.errors import ConflictError, InvalidInputError
+from peermean.errors import ConflictError, InvalidInputError, PeermeanError
 from peermean.membership.roster import Roster, RosterDelta, load_roster, save_roster, verify_succession
 from peermean.membership.roster import get_roster_path as get_roster_path
 
@@ -105,5 +105,5 @@ def repair_roster(directory: Path, roster: Roster) -> bool:
 def _find_roster(directory: Path, version: int) -> Roster | None:
     try:
         return load_roster(get_roster_path(directory, version))
-    except InvalidInputError:
+    except PeermeanError:
         return None

@@ -169,9 +169,9 @@ class AmountColumnChecker:
         )
         is_part = self._is_sum(rows, self._cost_indexes[0], [index])
         is_ratio = max(map(abs, numbers.values())) < 1 and any(map(_RATIO.match, texts))
-        # Over half of most costs is another price of the loads, and no deduction from them.
+        # Over half of most costs is another price of the loads, unless a load has none.
         large_count = sum(2 * row[index] > row[self._cost_indexes[0]] > 0 for row in rows)
-        is_price = not is_sparse and 2 * large_count > len(rows) > 1
+        is_price = all(row[index] for row in rows) and 2 * large_count > len(rows) > 1
         has_deductions = has_amounts and not (is_ratio or is_price)
         return first_row if (has_deductions or has_codes) and not is_part else None
 

@@ -1,5 +1,6 @@
 """Collects a file's errors and its report. It lists a bounded number of each."""
 
+from array import array
 from collections import Counter
 from collections.abc import Sequence
 from datetime import date
@@ -20,6 +21,7 @@ class Findings:
     def __init__(self) -> None:
         self.counts: Counter[str] = Counter()
         self.date_counts: Counter[date] = Counter()
+        self.row_keys = array("I")
         self.sheet: str | None = None
         self.has_load_numbers = False
         self.last_row_number = self.last_caption_row_number = 0

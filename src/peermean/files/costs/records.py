@@ -6,6 +6,7 @@ from contextlib import suppress
 from decimal import Decimal
 from itertools import compress
 from typing import cast
+from zlib import crc32
 
 from peermean.files.costs import totals
 from peermean.files.costs.alignment import AlignmentChecker, check_quoting, describe_misaligned_row
@@ -425,6 +426,8 @@ class RecordReader:
             is_merged_copy(cells[self._cost_indexes[0]]),
         )
         self._cost_sum += record.cost
+        date_text = "" if self.filter.date_index is None else texts[self.filter.date_index]
+        self._findings.row_keys.append(crc32(f"{lane_index} {date_text!a}".encode()))
         self.series.add_record(lane_index, record, texts)
         self._validity.add_record(lane_index, record, texts)
         self._line_numbers.add_record(lane_index, record, texts)

@@ -30,6 +30,8 @@ _SAMPLED_ROW_COUNT = 200
 _SAMPLED_COLUMN_COUNT = 500
 _SAMPLED_COST_COUNT = 32
 _COLUMN_OPTIONS = frozenset({"lane_column", "origin_column", "cost_column", "volume_column"})
+_COST_OPTIONS = ("cost_column", "filter_column", "date_column", "distance_column", "volume_column")
+"""Without one of these, or without a value meaning, a file can give other values and no error."""
 _DATE_OPTIONS = ("date_from", "date_to")
 _DEPENDENT_OPTIONS = {
     "filter_column": ("filter_value",),
@@ -89,6 +91,19 @@ class SavedOptions(msgspec.Struct, frozen=True):
         """Whether a file that has all the saved columns is the same kind of export. A template is not."""
         has_named_columns = any(name.endswith("_column") for name in self.options)
         return set(header) == set(self.header) or (has_named_columns and not _is_template(header))
+
+    def check_omission(self, requested: ReadOptions, selected: dict[str, Any], header: list[str]) -> None:
+        """Raise InvalidInputError if a file with other columns may need the `selected` values."""
+        names = [name for name in _COST_OPTIONS if name in selected]
+        if len(selected.get("value_meaning", ())) > len(requested.value_meanings):
+            names.append("value_meaning")
+        if names and not _is_template(header):
+            missing = [name for name in self.header if name and name not in header]
+            change = f"lacks column {missing[0]!r}" if missing else "has a new column"
+            raise InvalidInputError(
+                f"the file {change}, unlike the submission for period {self.period!r}, so the saved options "
+                f"do not apply; set {', '.join(names)} and any others again, and saved_options to ignore"
+            )
 
     def check_selection(self, selected: dict[str, Any], period: str, selection: Selection) -> None:
         """Raise InvalidInputError if the file has new data for `period` that `selected` would pass over."""

@@ -4,6 +4,7 @@ Every error names the row, the lane and the value, and all errors of a file are 
 """
 
 from codecs import BOM_UTF8
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import date
 from typing import Any
@@ -45,6 +46,8 @@ class ParsedFile:
     trailing_row_count: int = 0
     """The number of rows below the last one with a selected cost."""
     has_footer: bool = False
+    row_keys: Sequence[int] = ()
+    """For each selected cost, in file order, a checksum of its lane and date. The fast path omits them."""
 
 
 def parse_plain_file(
@@ -110,7 +113,15 @@ def parse_file(
     to_save = create_saved_options(options, file.column_names, spec.period, selection)
     trailing_row_count = findings.last_row_number - last_cost_row_number
     has_footer = findings.last_caption_row_number == findings.last_row_number
-    return ParsedFile(submission, report, to_save, dict(findings.date_counts), trailing_row_count, has_footer)
+    return ParsedFile(
+        submission,
+        report,
+        to_save,
+        dict(findings.date_counts),
+        trailing_row_count,
+        has_footer,
+        findings.row_keys,
+    )
 
 
 def parse_file_for_encoded_spec(
@@ -157,9 +168,12 @@ def _open_file(
         except TableNotFoundError as error:
             hint = f"\nWith the options saved for topic {spec.topic!r}: {error}"
     try:
-        return open_cost_file(data, spec, options), options, {}
+        file = open_cost_file(data, spec, options)
     except TableNotFoundError as error:
         raise TableNotFoundError(f"{error}{hint}") from None
+    if saved and selected:
+        saved.check_omission(options, selected, file.column_names)
+    return file, options, {}
 
 
 def _read_records(

@@ -12,7 +12,7 @@ import msgspec
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError
 from peermean.files.costs.submissions import ParsedFile
-from peermean.node.automation.export_files import ExportFile, TailLine
+from peermean.node.automation.export_files import TAIL_LINE_COUNT, ExportFile, TailLine
 from peermean.storage.session_table import SessionRow
 
 CORRECTION_WINDOW_SECONDS = 3600.0
@@ -40,6 +40,8 @@ class ExportSummary(msgspec.Struct, frozen=True):
     footer: TailLine | None = None
     options_digest: bytes = b""
     """That of the rule's `read_options`, on which the rows and dates depend. Empty up to 0.5.0."""
+    tail_keys: list[tuple[int, int]] = []
+    """The last of `ParsedFile.row_keys`, each with its count. They survive a change of other columns."""
 
 
 class SubmittedExport(msgspec.Struct, frozen=True):
@@ -70,6 +72,7 @@ def summarize_export(
         last_date=max(date_counts, default=date.min),
         footer=next(reversed(file.list_tail_lines()), None) if parsed.has_footer else None,
         options_digest=options_digest,
+        tail_keys=[(key, parsed.row_keys.count(key)) for key in parsed.row_keys[-TAIL_LINE_COUNT:]],
     )
 
 
@@ -118,7 +121,9 @@ def may_be_window(
     return not is_declared_complete or dates[1] < max(date_counts)
 
 
-def may_be_truncated(earlier: ExportSummary, summary: ExportSummary, file: ExportFile) -> bool:
+def may_be_truncated(
+    earlier: ExportSummary, summary: ExportSummary, file: ExportFile, row_keys: Sequence[int]
+) -> bool:
     """Return whether `file` lacks the end of `earlier`, as after an aborted transfer or a deletion."""
     if file.is_confirmed or summary.file_digest == earlier.file_digest or not earlier.tail:
         return False
@@ -127,8 +132,14 @@ def may_be_truncated(earlier: ExportSummary, summary: ExportSummary, file: Expor
     if earlier.footer and not summary.footer and file.lacks_line(earlier.footer):
         return True
     *other_lines, last_line = earlier.tail
-    has_grown = summary.last_date > earlier.last_date and summary.row_count >= earlier.row_count
-    if has_grown and any(b"\n" + line.text in file.data for line in other_lines):
+    has_grown = (
+        summary.last_date > earlier.last_date and summary.row_count > earlier.row_count - TAIL_LINE_COUNT
+    )
+    has_rows = [row_keys.count(key) >= count for key, count in earlier.tail_keys]
+    if has_grown and (any(has_rows) or any(b"\n" + line.text in file.data for line in other_lines)):
         return False  # It reaches the earlier end and has later days, so a missing last row was deleted.
+    if summary.tail_keys and summary.tail_keys[-1:] == earlier.tail_keys[-1:]:
+        return False
     has_other_end = any(line.text != last_line.text for line in summary.tail[-1:])
-    return file.lacks_line(last_line) or (has_other_end and summary.row_count < earlier.row_count)
+    lacks_last_row = not any(has_rows[-1:]) and file.lacks_line(last_line)
+    return lacks_last_row or (has_other_end and summary.row_count < earlier.row_count)

@@ -107,7 +107,7 @@ class _Reading(NamedTuple):
 
 @dataclass
 class _Follower:
-    """A rule as it applies to one session. Its mutable fields only save work."""
+    """A rule as it applies to one session. A restart recomputes its mutable fields."""
 
     session_id: str
     period: str
@@ -118,6 +118,8 @@ class _Follower:
     """The version of the file whose values the committed input is known to have."""
     settled_seconds: float = 0.0
     """The monotonic time of the latest pass without a pending input, or else of the first pass."""
+    footerless_row_count: int | None = None
+    """The number of selected rows in the latest export, if that had no footer."""
 
     @property
     def options(self) -> ReadOptions:
@@ -348,10 +350,13 @@ class StandingSubmitter:
             previous = None  # Other options select other rows, so the file is checked like a first one.
         unstated_dates = None if follower.selects_file else dates
         if may_be_window(previous, parsed.date_counts, unstated_dates, follower.rule.reuse_file):
-            last_date = previous.last_date if previous else date.max
+            last_date = earlier.summary.last_date if earlier else date.max
             raise _WindowError(any(last_date < day <= dates[1] for day in parsed.date_counts))
         summary = summarize_export(file, parsed, dates[0], follower.options_digest)
-        if previous and may_be_truncated(previous, summary, file):
+        if previous and summary.row_count > (follower.footerless_row_count or summary.row_count):
+            previous = replace(previous, footer=None)  # Exports without it keep growing, so it was removed.
+        follower.footerless_row_count = None if summary.footer else summary.row_count
+        if previous and may_be_truncated(previous, summary, file, parsed.row_keys):
             raise InvalidInputError(
                 f"the file lacks the last row of the submitted export, {_CONFIRMATION_HINT}"
             )
