@@ -71,16 +71,31 @@ class ConsentStore(TermsStore):
         self._store.write(_get_withdrawal_key(spec), _REVOKED)
         return True
 
-    def record_withdrawal(self, session_id: str, spec: SessionSpec) -> None:
+    def record_withdrawal(self, session_id: str, spec: SessionSpec) -> Callable[[], None]:
+        """Return a function that undoes the record, unless one of another session has replaced it."""
         self._withdrawal_counts[_get_withdrawal_key(spec)] += 1
-        self._store.write(_get_withdrawal_key(spec), session_id.encode())
+        values = {_get_withdrawal_key(spec): session_id.encode()}
         for key in (_get_terms_key(spec), _get_period_format_key(spec)):
             if self._store.read(key) == session_id.encode():
-                self._store.write(key, _REVOKED)
+                values[key] = _REVOKED
         prefix = _get_topic_prefix(spec)
         previous_id = self._store.read(prefix + _PREVIOUS_SESSION_NAME)
         if previous_id and self._store.read(prefix + _LATEST_SESSION_NAME) == session_id.encode():
-            self._store.write(prefix + _LATEST_SESSION_NAME, previous_id)
+            values[prefix + _LATEST_SESSION_NAME] = previous_id
+        earlier_values = {key: self._store.read(key) for key in values}
+        for key, value in values.items():
+            self._store.write(key, value)
+
+        def undo_withdrawal() -> None:
+            if self._store.read(_get_withdrawal_key(spec)) != session_id.encode():
+                return
+            for key, earlier_value in earlier_values.items():
+                if earlier_value is None:
+                    self._store.delete_prefix(key)
+                elif self._store.read(key) == values[key]:
+                    self._store.write(key, earlier_value)
+
+        return undo_withdrawal
 
     def check_not_withdrawn(self, spec: SessionSpec) -> None:
         """A withdrawal covers every session with its topic and period, until the owner submits to one."""

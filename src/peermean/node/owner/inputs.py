@@ -58,8 +58,9 @@ PERIOD_POLL_SECONDS = 0.05
 class InputRequest(NamedTuple):
     """A request to change a session's input. It has no effect after one that may have begun later."""
 
-    arrival_time: int
-    """The latest time at which it can have begun, in monotonic nanoseconds."""
+    arrival_time: int | None
+    """The latest time at which it can have begun, in monotonic nanoseconds. An automatic input has none,
+    because the stored request alone decides whether it may follow."""
     check_current: Callable[[], None]
     """It runs right before the change, and raises if the request no longer applies."""
     uncertainty_nanoseconds: int = 0
@@ -82,8 +83,9 @@ class InputService(SessionQueries):
         self.periods = PeriodLookup(engines, self._index, self.earlier_results)
         self.uploads = UploadParser(store)
         self.standing_notices = NoticeStore(store)
-        self.manual_input_listeners: list[Callable[[str], None]] = []
-        """Each gets the session ID of a manual submission. Its writes commit atomically with that."""
+        self.manual_input_listeners: list[Callable[[str, bool], None]] = []
+        """Each gets the session ID and True at a manual submission, and False if that is undone. Its writes
+        commit atomically with either."""
         self._consent = ConsentStore(store, self._find_withdrawn_session)
         self._state_loss = StateLossTracker(store)
         self._endorsements = Endorsements(engines)
@@ -137,9 +139,11 @@ class InputService(SessionQueries):
         owner = self._check_request_order(session_id, request)
         is_resent = owner.is_withdrawn(session_id)
         owner.withdraw_input(session_id)
-        self._applied_arrival_times[bytes.fromhex(session_id)] = request.arrival_time
+        self._record_arrival(session_id, request)
         if is_open or not is_resent:
-            self._consent.record_withdrawal(session_id, spec)
+            undo_withdrawal = self._consent.record_withdrawal(session_id, spec)
+            if not is_resent:
+                self._call_if_undone(session_id, undo_withdrawal)
             self.standing_notices.delete_notice(spec.topic, session_id)
         await self._wait_until_confirmed(session_id)
 
@@ -168,7 +172,7 @@ class InputService(SessionQueries):
         indexes = find_unchanged_lanes(automatic.approved, spec)
         parsed = ParsedFile(project_submission(parsed.submission, indexes), parsed.report)
         await self._prepare_locks(session_id, parsed.submission, False, standing)
-        request = InputRequest(0, partial(self._check_not_withdrawn, spec))
+        request = InputRequest(None, partial(self._check_not_withdrawn, spec))
         receipt = self._store_input(session_id, parsed, False, request, standing)
         automatic.on_stored(parsed.submission)
         notice = describe_changes(receipt, int((indexes < 0).sum()))
@@ -186,7 +190,7 @@ class InputService(SessionQueries):
         if later_pass and self._may_precede_loss(later_pass.first_session):
             raise ConflictError("this node lost state, and you may have withdrawn from an earlier pass")
         await self._prepare_locks(session_id, answer, False, standing)
-        self._store_input(session_id, ParsedFile(answer), False, InputRequest(0, lambda: None), standing)
+        self._store_input(session_id, ParsedFile(answer), False, InputRequest(None, lambda: None), standing)
         await self.wait_until_durable()
 
     async def request_endorsement(self, session_id: str) -> None:
@@ -241,7 +245,8 @@ class InputService(SessionQueries):
         await self._prepare_locks(session_id, parsed.submission, allow_repeat, standing=None)
         receipt = self._store_input(session_id, parsed, allow_repeat, request, standing=None)
         for listener in self.manual_input_listeners:
-            listener(session_id)
+            listener(session_id, True)
+            self._call_if_undone(session_id, partial(listener, session_id, False))
         spec = self.get_spec(session_id)
         self._consent.approve_terms(session_id, spec)
         self.record_catch_ups()
@@ -269,7 +274,7 @@ class InputService(SessionQueries):
             session_id, standing is not None, parsed.submission
         )
         exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, standing=standing)
-        self._applied_arrival_times[bytes.fromhex(session_id)] = request.arrival_time
+        self._record_arrival(session_id, request)
         report = self._report_limits(session_id, parsed).report
         return SubmissionReceipt(
             session_id, int(parsed.submission.present.sum()), exposure, **msgspec.structs.asdict(report)
@@ -310,6 +315,16 @@ class InputService(SessionQueries):
         if error is not None:
             raise error
 
+    def _call_if_undone(self, session_id: str, callback: Callable[[], None]) -> None:
+        """Run `callback` if the stored request fails, and leaves the session without any manual request."""
+        owner = self._find_version(session_id).engine.owner
+
+        def handle_verdict(error: PeermeanError | None) -> None:
+            if error is not None and owner.accepts_automatic_input(session_id):
+                callback()
+
+        owner.call_when_input_confirmed(session_id, handle_verdict)
+
     def _check_request_order(self, session_id: str, request: InputRequest) -> OwnerApi:
         """Requests are ordered by arrival, because reading and parsing their bodies can end in any order."""
         self._check_storage()
@@ -317,9 +332,16 @@ class InputService(SessionQueries):
         owner = self._find_version(session_id).engine.owner
         request.check_current()
         applied_time = self._applied_arrival_times.get(bytes.fromhex(session_id), -math.inf)
-        if request.arrival_time - request.uncertainty_nanoseconds < applied_time:
+        if (
+            request.arrival_time is not None
+            and request.arrival_time - request.uncertainty_nanoseconds < applied_time
+        ):
             raise create_overtaken_error(session_id)
         return owner
+
+    def _record_arrival(self, session_id: str, request: InputRequest) -> None:
+        if request.arrival_time is not None:
+            self._applied_arrival_times[bytes.fromhex(session_id)] = request.arrival_time
 
     def _report_limits(self, session_id: str, parsed: ParsedFile) -> ParsedFile:
         owner = self._find_version(session_id).engine.owner

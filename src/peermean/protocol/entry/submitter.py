@@ -382,7 +382,9 @@ class Submitter:
             elif entry := self._find_repeated_entry(call):
                 repeats.setdefault(entry, []).append(call)
             elif call.build_witness is None or self.floor_rounds.request_attempt(call.session_id):
-                batches.setdefault(call.batch_key, []).append(call)
+                record = self.writer.get_input(call.session_id)
+                needs_manual_rank = call.rank is Rank.STANDING and record.needs_manual_rank
+                batches.setdefault((call.batch_key, needs_manual_rank), []).append(call)
         for entry, calls in repeats.items():
             self._repeat_entry(entry, calls)
         for calls in sorted(batches.values(), key=lambda calls: calls[0].preemption_count):

@@ -19,6 +19,10 @@ the snapshot has it or a higher version. They also meet the R promises of each v
 before the write began, so all of those are lower. Neither argument uses the writer's disk. A holder that may
 have lost records abstains, and so is absent instead of faulty.
 
+**Why no standing submission replaces a committed manual request.** It has a lower rank, or else
+`is_automatic`. A holder that has registered a manual request promises no such version, so one of the W
+holders denies it the R promises, or has refused the manual request because of it.
+
 **What the caller must ensure.**
 
 - A group certifies `Version.digest` only after R promises.

@@ -61,12 +61,21 @@ class Attempt:
     entry: Entry
     """Set in `Stage.REGISTERING`."""
 
-    def __init__(self, shard: RegisterShard, session_ids: tuple[bytes, ...], rank: Rank, number: int) -> None:
+    def __init__(
+        self,
+        shard: RegisterShard,
+        session_ids: tuple[bytes, ...],
+        rank: Rank,
+        number: int,
+        is_automatic: bool = False,
+    ) -> None:
         self.session_ids = session_ids
         self.rank = rank
         self.number = number
         self.stage = Stage.NUMBERED
-        self.is_live = rank is Rank.MANUAL
+        self.is_automatic = is_automatic
+        """As in `SignedVersion`."""
+        self.is_live = rank is Rank.MANUAL and not is_automatic
         """Whether an API call waits for it."""
         self.active_session_ids = set(session_ids)
         """The sessions in which it has no result yet."""

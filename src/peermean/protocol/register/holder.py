@@ -32,6 +32,7 @@ from peermean.protocol.register.shard import RegisterShard
 from peermean.protocol.register.tables import encode_row
 from peermean.protocol.register.versions import (
     Entry,
+    Rank,
     Sign,
     SignedVersion,
     Version,
@@ -140,6 +141,9 @@ class Holder:
             else Verdict.UNAVAILABLE
             for registers, byte_count in zip(sessions, charged_bytes, strict=True)
         ]
+        for index, registers in enumerate(sessions if signed.is_automatic else ()):
+            if registers and self._is_manual(registers.get_registered(member)):
+                verdicts[index] = Verdict.SUPERSEDED
         reply = self._build_reply(Phase.PREPARE, signed, verdicts)
         if not reply.is_accepted:
             return {}, reply
@@ -228,6 +232,9 @@ class Holder:
             return None
         return Entry(record.signed, record.certificate)
 
+    def _is_manual(self, version: Version) -> bool:
+        return version.rank is not Rank.STANDING and not self._read_record(version).signed.is_automatic
+
     def _find_available_registers(self, session_id: bytes) -> SessionRegisters | None:
         return self._sessions.get(session_id) if self._is_disk_confirmed else None
 
@@ -241,12 +248,14 @@ class Holder:
     def _build_reply(self, phase: Phase, signed: SignedVersion, verdicts: list[Verdict]) -> Reply:
         shown: tuple[SignedVersion, ...] = ()
         if Verdict.SUPERSEDED in verdicts:
-            higher_versions = {
+            promises = {
                 self._sessions[session_id].get_promised(signed.member)
                 for session_id, verdict in zip(signed.session_ids, verdicts, strict=True)
                 if verdict is Verdict.SUPERSEDED
             }
-            shown = tuple(self._read_record(version).signed for version in sorted(higher_versions))
+            shown = tuple(
+                self._read_record(item).signed for item in sorted(promises) if item > signed.version
+            )
         return Reply(phase, signed.version.digest, tuple(verdicts), shown)
 
     def _apply_event(self, session_ids: Iterable[bytes], event: TableEvent) -> Writes:

@@ -26,7 +26,7 @@ class Rank(IntEnum):
     MIGRATED = 1
     """A manual input that an earlier release stored."""
     MANUAL = 2
-    """A live API call."""
+    """A live API call, or a standing submission with `SignedVersion.is_automatic`."""
 
 
 class Version(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False, cache_hash=True):
@@ -67,10 +67,13 @@ class SignedVersion(msgspec.Struct, array_like=True, frozen=True, dict=True):
     """Whether the member consents to be counted again for the same topic and period, in all the sessions."""
     signature: bytes = b""
     """The member's signature of `version.digest`."""
+    is_automatic: bool = False
+    """Whether a standing submission has taken the manual rank, to get above an abandoned manual attempt."""
 
     @cached_property
     def version(self) -> Version:
-        digest = compute_digest("register version", msgspec.structs.astuple(self)[:-1])
+        fields = msgspec.structs.astuple(self)[:-2]
+        digest = compute_digest("register version", (*fields, True) if self.is_automatic else fields)
         return Version(
             self.rank, self.key_generation, self.number, digest, self.is_withdrawal, self.allows_repeat
         )

@@ -16,7 +16,7 @@ certified entry is resent unchanged, until refusals rule out a quorum. A call th
 only a write quorum of new acknowledgements (`repeat_entry`).
 The sessions of one attempt share a rank, so manual and automatic submissions are never batched together.
 Each of their calls must have begun before the attempt. Finish a session's migrated write before a manual one
-begins: even an abandoned manual attempt blocks every automatic one.
+begins. Holders keep the promises of an abandoned manual attempt, so a later standing one takes that rank.
 """
 
 from collections.abc import Iterable
@@ -71,6 +71,14 @@ class InputRecord(msgspec.Struct, array_like=True, frozen=True):
     """The highest version of another disk or process that a holder has shown."""
     floor: Version = NO_VERSION
     """The latest floor that a quorum of each shard has received from this disk."""
+    is_automatic: bool = False
+    """The field of the signed version `certified`."""
+
+    @property
+    def needs_manual_rank(self) -> bool:
+        """Whether a standing submission needs it, because all manual attempts have been abandoned."""
+        is_manual = self.certified.rank is not Rank.STANDING and not self.is_automatic
+        return self.chosen[0] is Rank.MANUAL and not is_manual and self.shown == NO_VERSION
 
     def count_versions_above_floor(self) -> int:
         """Return a bound for the highest rank and key. A version of several sessions can skip numbers."""
@@ -126,12 +134,14 @@ class Writer:
     def begin_attempt(self, session_ids: Iterable[bytes], rank: Rank) -> tuple[Attempt, WriterEffects]:
         """Choose the next version of `session_ids`, and end their attempts that cannot count yet.
 
-        Raise ConflictError if `rank` is automatic and a session has a manual or a shown version, or if
+        Raise ConflictError if `rank` is automatic and a session has a manual entry or a shown version, or if
         a newer key has written. If that ends a retry while the input is pending, report it as pending.
         """
         records = [self.get_input(session_id) for session_id in sorted(set(session_ids))]
+        is_automatic = rank is Rank.STANDING and all(record.needs_manual_rank for record in records)
+        rank = Rank.MANUAL if is_automatic else rank
         number = _choose_number(records, rank, self._key_generation)
-        attempt = Attempt(self.shard, tuple(record.session_id for record in records), rank, number)
+        attempt = Attempt(self.shard, tuple(item.session_id for item in records), rank, number, is_automatic)
         effects = WriterEffects()
         for earlier in list(self.attempts):
             if not earlier.can_count:
@@ -157,6 +167,7 @@ class Writer:
             is_withdrawal,
             header_digest,
             allows_repeat,
+            is_automatic=attempt.is_automatic,
         )
         attempt.signed = replace(unsigned, signature=self._sign(unsigned.version.digest))
         return attempt.signed
@@ -178,7 +189,7 @@ class Writer:
                 )
         for session_id in attempt.session_ids:
             record = replace(self.get_input(session_id), certified=attempt.signed.version, is_committed=False)
-            self._store_input(record, effects)
+            self._store_input(replace(record, is_automatic=attempt.is_automatic), effects)
         self._store_attempt(attempt, effects)
         return effects
 
