@@ -145,8 +145,8 @@ The target says to withhold them, so they now get [the same check](bugs/linked-p
 | None | 0 | 0 | 0 | 0 | 19%; 43 |
 
 With a grid's `weighted_mean_influence` as the lane's shift, 76% of the first prices were withheld, because that bound is loose.
-Checking a thin lane while it is still open would be exact, but would withhold the accurate prices and publish those with the substitute.
-The check follows an ordinary shift through one row, and the jump of a closed or folded lane through four.
+Checking a thin lane while it is still open would be exact, but withholds the accurate prices and publishes those with the substitute. It was first rejected, and [then chosen](bugs/thin-lanes-withhold-a-budget.md).
+The check follows an ordinary shift through one row, and the jump of a thin or folded lane through four.
 
 ## What remains
 

@@ -16,4 +16,4 @@ A row passes on what exceeds its slack, so a member cannot avoid the check by ma
 **Test.** `tests/statistics/test_linked_steering.py`.
 
 **Cost.** Many prices under a binding budget are now withheld; [steering](../steering.md#linked-quadratic-prices) has the shares and the looser limits that were tried.
-A lane with 3 or 4 carriers withholds the prices of a small budget that can bind, unless a constraint on that lane alone narrows it.
+Lanes with 3 or 4 carriers withheld whole budgets, so [that part was replaced](thin-lanes-withhold-a-budget.md).

@@ -1,5 +1,7 @@
 """One or two members neither drop a constraint of a protected session nor steer its linked prices."""
 
+from itertools import product
+
 import msgspec
 import numpy as np
 import pytest
@@ -9,13 +11,19 @@ from peermean.testing.topic import Topic
 from tests.statistics.curve_markets import CurveLiar, CurveMarket, generate_market, list_liars
 from tests.statistics.liars import claim_maximum
 from tests.statistics.steering import create_budgets, search_shifts
-from tests.statistics.support import create_spec, create_submissions
+from tests.statistics.support import create_spec, create_submissions, generate_costs
 from tests.statistics.test_distant_corners import FLOOR, SYMMETRIC, create_curve_spec
 from tests.statistics.test_distant_corners import create_submissions as create_curves
 
 
 def create_budget(lane_count, mean_price):
     return (Constraint({f"L{index}": 1 for index in range(lane_count)}, max=mean_price * lane_count),)
+
+
+def add_default_prices(spec, prices):
+    pairs = zip(spec.lanes, np.broadcast_to(prices, spec.lane_count).tolist(), strict=True)
+    lanes = tuple(msgspec.structs.replace(lane, default_price=price) for lane, price in pairs)
+    return msgspec.structs.replace(spec, lanes=lanes)
 
 
 def read_protections(session):
@@ -139,14 +147,74 @@ def test_most_prices_of_parabolas_are_published_under_a_budget(factor):
 
 
 @pytest.mark.parametrize("penalty", [1, 2])
-@pytest.mark.parametrize("default_price", [500, 1600], ids=["slack budget", "binding budget"])
-@pytest.mark.parametrize("carrier_count", [3, 4])
-def test_prices_are_withheld_if_absent_members_can_have_put_a_substitute_in_their_budget(
+@pytest.mark.parametrize("default_price", [400, 1600, 2800], ids=["slack budget", "binding budget", "high"])
+@pytest.mark.parametrize("carrier_count", [5, 6])
+def test_prices_are_withheld_if_members_can_have_replaced_a_distant_substitute_in_their_budget(
     carrier_count, default_price, penalty
 ):
-    assert run_with_thin_lane(5, 1600, default_price, penalty=penalty).lanes[1].price is not None
     session = run_with_thin_lane(carrier_count, 1600, default_price, penalty=penalty)
-    assert list_reasons(session) == ["too_few_contributors", "unstable_price", "unstable_price", None, None]
+    assert list_reasons(session)[1:] == ["unstable_price", "unstable_price", None, None]
+    assert run_with_thin_lane(7, 1600, default_price, penalty=penalty).lanes[1].price is not None
+
+
+@pytest.mark.parametrize("penalty", [1, 2])
+@pytest.mark.parametrize("carrier_count", [3, 4, 5, 6])
+def test_thin_lane_with_an_accurate_substitute_withholds_no_price(carrier_count, penalty):
+    default_price = run_with_thin_lane(5, 1850, penalty=penalty).lanes[0].price
+    session = run_with_thin_lane(carrier_count, 1850, round(default_price), penalty=penalty)
+    assert list_reasons(session)[1:] == [None] * 4
+
+
+@pytest.mark.parametrize("penalty", [1, 3])
+@pytest.mark.parametrize("mean_price", [1750, 2100], ids=["binding budget", "slack budget"])
+def test_member_that_joins_closed_lanes_gets_few_prices_withheld(mean_price, penalty):
+    costs, present = generate_costs(np.random.default_rng(0), 12, 60), np.ones((12, 60), bool)
+    present[2:-1, :8] = False
+    objective = Objective("quadratic", penalty, constraints=create_budget(60, mean_price))
+    spec = add_default_prices(create_spec([(400, 12_000)] * 60, mode="protected", objective=objective), 1850)
+    reasons = list_reasons(Topic().run_session(spec, create_submissions(costs, present=present)))
+    assert reasons.count("too_few_contributors") == 8
+    assert reasons.count("unstable_price") <= 10
+
+
+@pytest.mark.parametrize("penalty", [1, 3])
+@pytest.mark.parametrize("row_kind", ["budgets", "overlapping budgets", "couplings"])
+def test_members_that_open_lanes_move_no_linked_price_beyond_the_bound(row_kind, penalty):
+    generator, lane_count = np.random.default_rng(0), 120
+    costs = generate_costs(generator, 30, lane_count)
+    means, is_thin = costs.mean(axis=0) / 100, generator.random(lane_count) < 0.2
+    counts = np.where(is_thin, generator.integers(3, 5, lane_count), generator.integers(8, 31, lane_count))
+    budgets, couplings = create_budgets(means, 4, 0.95), ()
+    bounds = 2 * np.ptp(costs, axis=0) / 100 / counts
+    if row_kind == "overlapping budgets":
+        budgets += create_budgets(means, 6, 0.95)
+    elif row_kind == "couplings":
+        names = np.char.add("L", np.arange(lane_count).astype(str)).reshape(-1, 3).tolist()
+        budgets, couplings = (), tuple(Coupling(name, dict.fromkeys(terms, 0.5)) for name, *terms in names)
+        bounds[::3] += (bounds[1::3] + bounds[2::3]) / 2
+    objective = Objective("quadratic", penalty, constraints=budgets, couplings=couplings)
+    spec = create_spec([(400, 6000)] * lane_count, mode="protected", objective=objective)
+    spec = add_default_prices(spec, np.rint(means * generator.uniform(0.5, 1.5, lane_count)))
+    submissions = create_submissions(costs, present=np.arange(30)[:, np.newaxis] < counts)
+    prices = Topic().run_session(spec, submissions).get_column("price")
+    assert np.mean(~np.isnan(prices)) > 0.6
+    for liar_count, claim in product((1, 2), (40_000, 600_000)):
+        claims = create_submissions(np.full((liar_count, lane_count), claim), present=[is_thin] * liar_count)
+        shifts = np.abs(Topic().run_session(spec, submissions + claims).get_column("price") - prices)
+        assert not np.any(shifts > liar_count * bounds)
+
+
+def test_unstable_price_is_the_substitute_once_its_lane_closes():
+    objective, topic = Objective("quadratic", constraints=create_budget(20, 1650)), Topic()
+    spec = create_spec([(400, 6000)] * 20, mode="protected", objective=objective, max_volume=100)
+    costs, volumes = generate_costs(np.random.default_rng(0), 12, 20), np.tile([10] + [50] * 19, (12, 1))
+    first = topic.run_session(spec, create_submissions(costs, volumes))
+    assert first.lanes[0].withheld_reason == "unstable_price"
+    present = np.ones(costs.shape, bool)
+    present[1:, 0] = False
+    prices = read_entered_prices(topic.run_session(spec, create_submissions(costs, volumes, present)))
+    assert prices[0] == pytest.approx(read_entered_prices(first)[0])
+    assert prices.mean() == pytest.approx(1650)
 
 
 def test_constraint_on_a_thin_lane_keeps_the_prices_of_its_budget():
@@ -191,5 +259,5 @@ def test_coupled_difference_may_move_with_its_terms():
 def test_prices_are_withheld_if_a_substitute_reaches_them_through_a_second_row(penalty):
     constraints = [Constraint({"L2": 1, "L3": -1}, 0, 0)]
     opened, closed = (run_with_thin_lane(count, 1600, 500, constraints, penalty) for count in (5, 4))
-    assert opened.lanes[3].price is not None
-    assert closed.lanes[3].withheld_reason == "unstable_price"
+    assert closed.lanes[3].price is not None
+    assert opened.lanes[3].withheld_reason == "unstable_price"

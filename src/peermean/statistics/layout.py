@@ -151,7 +151,7 @@ class Layout(ABC):
         self, total: FieldVector, opened_groups: BooleanArray, prices: bytes
     ) -> list[str]:
         """Return the constraints that are at a limit. A withheld lane counts at the solver's price for it."""
-        values = self._compute_prices(self._read_cost(total, opened_groups), prices)
+        values = self._read_cost(total, opened_groups).compute_prices(None)
         if prices:
             values[self._constraints.lanes] = decode_solution(self._constraints, prices).prices
         return list_binding_constraints(self.spec, values)
@@ -206,11 +206,8 @@ class Layout(ABC):
         solution = decode_solution(self._constraints, prices) if prices else None
         return cost.compute_columns(solution, liar_counts)
 
-    def _compute_prices(self, cost: SummedCost, prices: bytes) -> FloatArray:
-        return cost.compute_prices(decode_solution(self._constraints, prices) if prices else None)
-
     def _describe_prices(self, cost: SummedCost, prices: bytes) -> PublishedPrices:
-        return PublishedPrices(self._compute_prices(cost, prices), cost.estimate_minimizers())
+        return cost.describe_prices(decode_solution(self._constraints, prices) if prices else None)
 
 
 class ExactLayout(Layout):

@@ -1,7 +1,7 @@
 """Derives the prices at which withheld lanes must enter constraints, by replaying the topic's results.
 
 It restates the rule of `statistics.protected.substitutes` without that code, and reads no stored history.
-No result shows the optima without constraints, so those come from the opened sums in each outcome.
+No result shows the optima without constraints or every unstable price, so those come from each outcome.
 All sessions of the topic must have the same type of objective and the same penalty.
 """
 
@@ -15,6 +15,8 @@ import numpy as np
 
 from peermean.membership.roster import Roster
 from peermean.protocol.sessions.contributions import OpenedSession
+from peermean.statistics.pricing.constraints import PriceConstraints
+from peermean.statistics.pricing.joint_problem import decode_solution
 from peermean.statistics.spec import FloatArray, Objective, SessionSpec
 from peermean.testing.history import History
 
@@ -101,8 +103,12 @@ class _TopicReplay:
         prices = free_prices = {
             lane["lane"]: lane["price"] for lane in lanes if lane.get("price") is not None
         }
-        if prices and session.outcome and _list_constrained_lanes(spec):
-            free_prices = _read_free_prices(session.roster or self._history.roster, session.outcome)
+        unstable_names = {lane["lane"] for lane in lanes if lane.get("withheld_reason") == "unstable_price"}
+        if (prices or unstable_names) and session.outcome and _list_constrained_lanes(spec):
+            roster = session.roster or self._history.roster
+            free_prices = _read_free_prices(roster, session.outcome)
+            solved_prices = _read_solved_prices(roster, session.outcome) if unstable_names else {}
+            prices = prices | {name: solved_prices[name] for name in unstable_names & solved_prices.keys()}
         objective, ratios, updates = _describe_objective(spec), [], {}
         for name, price in prices.items():
             minimum, maximum = ends = spec.bounds[:, spec.lane_indexes[name]] / spec.scale
@@ -190,6 +196,17 @@ def _read_free_prices(roster: Roster, outcome: bytes) -> dict[str, float]:
     totals, spec = opened.part.totals, opened.spec
     prices = opened.layout.read_prices(totals.total, totals.opened_groups, b"").free_prices
     return dict(zip(spec.lane_names, (prices / spec.scale).tolist(), strict=True))
+
+
+@lru_cache(maxsize=64)
+def _read_solved_prices(roster: Roster, outcome: bytes) -> dict[str, float]:
+    """Return the agreed prices of the linked lanes, including the withheld ones."""
+    opened = OpenedSession(roster, outcome)
+    if not (encoded_prices := opened.part.opening.prices):
+        return {}
+    spec, constraints = opened.spec, PriceConstraints(opened.spec)
+    prices = decode_solution(constraints, encoded_prices).prices / spec.scale
+    return dict(zip((spec.lane_names[lane] for lane in constraints.lanes), prices.tolist(), strict=True))
 
 
 def _read_used_substitutes(roster: Roster, outcome: bytes) -> dict[str, float]:

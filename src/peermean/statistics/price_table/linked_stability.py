@@ -27,8 +27,8 @@ class LinkedTables:
 
     `slopes` are the sums at `knots`, in caps and without the `window`. `free_prices` are the optima without
     constraints. `free_shifts` say how far members may have moved the unstable ones of those, and are 0 on the
-    other lanes. `jumps` say the same of the lanes without a cost. They and `max_shifts` have a row for one
-    member and a row for two.
+    other lanes. `jumps` say the same of the lanes that can lose their cost. They and `max_shifts` have a row
+    for one member and a row for two.
     """
 
     knots: FloatArray

@@ -87,7 +87,7 @@ class PriceConstraints:
         resolved = copy.copy(self)
         # Results of version 1 specifications are final, and their certificates cover every row.
         if not self._spec.catalog.is_legacy:
-            resolved.substitute_prices = self._choose_substitutes(is_published)
+            resolved.substitute_prices = self.choose_substitutes(is_published)
         is_substituted = ~np.isnan(prices := resolved.substitute_prices)
         resolved.min_prices = np.where(is_substituted, prices, self.min_prices)
         resolved.max_prices = np.where(is_substituted, prices, self.max_prices)
@@ -216,7 +216,7 @@ class PriceConstraints:
         labels: IntegerArray = connected_components(edges, directed=False)[1].astype(np.int64)
         return labels
 
-    def _choose_substitutes(self, is_published: BooleanArray) -> FloatArray:
+    def choose_substitutes(self, is_published: BooleanArray) -> FloatArray:
         """A withheld coupling lane needs no substitute if the prices of its terms are known."""
         spec = self._spec
         prices = np.round(spec.catalog.default_prices * spec.scale, 6)

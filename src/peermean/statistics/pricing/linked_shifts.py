@@ -22,21 +22,28 @@ def propagate_shifts(
 ) -> FloatArray:
     """Return the shift of each term's lane. A row passes on what exceeds its slack at `prices`.
 
-    `shifts` are those at constant multipliers. `jumps` add to them, and are large enough to pass through
-    several rows. `compliances` are the prices' changes per change of slope.
+    `shifts` are those at constant multipliers. `jumps` fix their lanes at other prices, so they move only the
+    other lanes, through several rows. `compliances` are the prices' changes per change of slope.
     """
     rows, columns, coefficients = constraints.rows, constraints.columns, np.abs(constraints.coefficients)
-    row_compliances = np.maximum(np.bincount(rows, np.square(coefficients) * compliances[columns]), 1e-200)
-    responses = coefficients * compliances[columns] / row_compliances[rows]
-    slacks, term_jumps = constraints.compute_slacks(prices)[rows], jumps[columns]
+    slacks, term_compliances = constraints.compute_slacks(prices)[rows], coefficients * compliances[columns]
+
+    def add_other_terms(terms: FloatArray) -> FloatArray:
+        return np.maximum(np.bincount(rows, coefficients * terms)[rows] - coefficients * terms, 0)
+
+    responses, jump_responses = (
+        term_compliances / np.maximum(coefficients * term_compliances + add_other_terms(others), 1e-200)
+        for others in (term_compliances, term_compliances * (jumps == 0)[columns])
+    )
+    own_jumps, passed_jumps = jumps[columns], np.zeros(len(columns))
     for _ in range(_INTERMEDIATE_ROW_COUNT * bool(jumps.any())):
-        terms = coefficients * term_jumps
-        received = responses * np.maximum(np.bincount(rows, terms)[rows] - terms - slacks, 0)
+        received = jump_responses * np.maximum(add_other_terms(own_jumps + passed_jumps) - slacks, 0)
         # A row gets from a lane only what the lane's other rows pass on.
-        term_jumps = (jumps + np.bincount(columns, received))[columns] - received
-    own_shifts = shifts[columns] + term_jumps
+        passed_jumps = np.bincount(columns, received)[columns] - received
+    own_shifts = shifts[columns] + passed_jumps
     terms = coefficients * own_shifts
-    excesses = np.maximum(np.bincount(rows, terms)[rows] - slacks, 0)
+    excesses = np.bincount(rows, terms)[rows] - slacks
+    jump_excesses = np.maximum(add_other_terms(own_jumps) + np.minimum(excesses, 0), 0)
     # The lane offsets its share of the others' terms, and of its own.
-    term_shifts: FloatArray = own_shifts + responses * (excesses - 2 * terms)
-    return term_shifts
+    term_shifts: FloatArray = own_shifts + responses * (np.maximum(excesses, 0) - 2 * terms)
+    return term_shifts + jump_responses * jump_excesses

@@ -37,7 +37,8 @@ _SEGMENTS_PER_CELL = 3
 class PublishedPrices:
     """A session's `prices`, and its lanes' optima without constraints, in fixed-point units.
 
-    `prices` has NaN on the withheld lanes, where `free_prices` is undefined.
+    `prices` has NaN on the withheld lanes, where `free_prices` is undefined. A linked lane that is only
+    unstable has the solver's price.
     """
 
     prices: FloatArray
@@ -48,17 +49,18 @@ class PublishedPrices:
 class ProtectedTotals(Totals):
     """`is_published` has the lanes whose cost enters the problem, including opened ones without `has_price`.
 
-    With `jump_counts` more or fewer members, a lane could enter it at any other price: a closed lane opens,
-    or another group decides a folded one. The count is infinite on a lane whose shift is bounded.
+    A lane opens with `missing_counts` more members, which is 0 or less on an opened one. With one member more
+    or fewer, a lane that `is_unbounded` could enter at any other price, because another group decides it.
     """
 
     has_price: BooleanArray
-    jump_counts: FloatArray
+    missing_counts: IntegerArray
+    is_unbounded: BooleanArray
 
     @property
     def is_borderline(self) -> BooleanArray:
         """The lanes whose cost would enter the problem with one or two further members."""
-        return ~self.is_published & (self.jump_counts <= LIAR_BOUND_COUNT)
+        return ~self.is_published & (self.missing_counts <= LIAR_BOUND_COUNT)
 
 
 class WeightedAverage(Protocol):
@@ -97,11 +99,19 @@ class SummedCost(ABC):
 
     def compute_prices(self, solution: Solution | None) -> FloatArray:
         """Return NaN on the withheld lanes, and without a `solution` on the linked ones."""
+        return self._select_prices(solution, self._find_priced_lanes(solution))
+
+    def describe_prices(self, solution: Solution | None) -> PublishedPrices:
+        """Without its unstable price, a lane would have no substitute once it closes, and drop its rows."""
+        prices = self._select_prices(solution, self._find_priced_lanes(None))
+        return PublishedPrices(prices, self.estimate_minimizers())
+
+    def _select_prices(self, solution: Solution | None, is_selected: BooleanArray) -> FloatArray:
         prices = np.clip(
             self.estimate_minimizers(), self._constraints.min_prices, self._constraints.max_prices
         )
         prices[self._linked] = np.nan if solution is None else solution.prices
-        return np.where(self._find_priced_lanes(solution), prices, np.nan)
+        return np.where(is_selected, prices, np.nan)
 
     def describe_constraints(self, solution: Solution | None) -> PriceConstraints:
         """Return the constraints of `solution`. Its price for a withheld lane with a cost is a substitute."""
@@ -195,11 +205,27 @@ class EstimatedCost(SummedCost):
         return np.isin(lane_clusters, np.intersect1d(row_clusters[is_dropped], lane_clusters[is_borderline]))
 
     def _bound_jumps(self, solution: Solution) -> FloatArray:
-        """Return how far one member, and two, can move the linked lanes that `jump_counts` selects."""
-        bounds = np.stack([self._constraints.min_prices, self._constraints.max_prices])[:, self._linked]
+        """Return how far each linked lane can be from its price without one member, and without two.
+
+        A lane that they have opened would enter at its substitute. Only this side of the threshold knows both
+        prices, so a closed lane has no jump.
+        """
+        totals, constraints, linked = self._totals, self._constraints, self._linked
+        bounds = np.stack([constraints.min_prices, constraints.max_prices])[:, linked]
+        jumps = np.abs(bounds - solution.prices).max(axis=0) * totals.is_unbounded[linked]
+        is_thin = totals.is_published & (totals.missing_counts > -LIAR_BOUND_COUNT)
+        distances = np.zeros_like(jumps)
+        if is_thin[linked].any():
+            substitutes = constraints.choose_substitutes(totals.is_published & ~is_thin)[linked]
+            effects = np.abs(solution.prices - np.clip(self.estimate_minimizers()[linked], *bounds))
+            effects = np.where(totals.is_published[linked], effects, 0)
+            # Without a substitute, a coupling's lane releases its terms, and another lane drops its rows.
+            releases = constraints.add_coupled_terms(effects) - effects
+            distances = np.where(np.isnan(substitutes), releases, np.abs(substitutes - solution.prices))
         member_counts = np.arange(1, LIAR_BOUND_COUNT + 1)[:, np.newaxis]
-        distances: FloatArray = np.abs(bounds - solution.prices).max(axis=0)
-        return distances * (self._totals.jump_counts[self._linked] <= member_counts)
+        is_closable = is_thin[linked] & (totals.missing_counts[linked] > -member_counts)
+        largest: FloatArray = np.maximum(jumps, distances * is_closable)
+        return largest
 
     def _widen_to_price_bounds(self, columns: Columns) -> Columns:
         """Only the lane's price bounds certainly enclose the optimum of the honest members' true costs."""

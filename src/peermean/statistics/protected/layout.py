@@ -329,15 +329,16 @@ class ProtectedLayout(Layout):
         counts, has_cost, has_price = (
             merge_columns(classes, attrgetter(name)) for name in ("counts", "has_cost", "has_price")
         )
-        missing_counts = self.threshold.minimum - counts + self.threshold.count_light_liars(total, counts)
-        jump_counts = np.where(merge_columns(classes, attrgetter("has_many_cancelled")), 1, np.inf)
+        threshold, public_counts = self.threshold, self.read_counts(total)
+        missing_counts = threshold.minimum - public_counts + threshold.count_light_liars(total, public_counts)
         totals = ProtectedTotals(
             total,
             opened_groups[np.newaxis],
             has_cost,
             np.where(has_cost, counts, 1),
             has_price,
-            np.where(has_cost, jump_counts, missing_counts),
+            missing_counts,
+            np.where(has_cost, merge_columns(classes, attrgetter("has_many_cancelled")), opened_groups),
         )
         arguments = self.spec, self._constraints, totals
         tables = [
