@@ -240,6 +240,7 @@ _MUTATION_VIOLATIONS = {
     HandoverRule: OPENED_TWICE,
     SuccessorRule: OPENED_TWICE,
     MigrationRule: LOST_REQUEST,
+    MigrationRule.BARRIER_HAS_A_TIMEOUT: NO_PROGRESS,
 }
 RULES = (
     *RegisterRule,

@@ -1,9 +1,9 @@
 """A member's last request under release 0.4.0 holds in the successor session, until the member replaces it.
 
-The register is atomic and ordered by rank, which `register_model` justifies. The member upgrades before the
-migration's timeout; one that does not is absent, as it would have been under 0.4.0. The session may be closed
-from the start. A failed disk check discards the stored input and pauses standing submissions, as in 0.4.0.
-A manual request that commits before the migration comes from another copy of the node.
+The register is atomic and ordered by rank, which `register_model` justifies. The member may upgrade at any
+time, or never. If the barrier's timeout precedes its migration, only a later manual request must hold. The
+session may be closed from the start. A failed disk check discards the stored input and pauses standing
+submissions, as in 0.4.0. A manual request that commits before the migration comes from another copy.
 """
 
 from enum import Enum, auto
@@ -19,6 +19,8 @@ STANDING_RANK, MIGRATED_RANK, MANUAL_RANK = range(3)
 class MigrationRule(Enum):
     MIGRATION_NEEDS_THE_DISK_CHECK = auto()
     FREEZE_AWAITS_THE_MIGRATION = auto()
+    FREEZE_AWAITS_AN_ABSENT_MEMBER = auto()
+    BARRIER_HAS_A_TIMEOUT = auto()
     MANUAL_REQUEST_AWAITS_THE_MIGRATION = auto()
     MIGRATED_RANK_IS_BELOW_MANUAL = auto()
     MIGRATED_RANK_IS_ABOVE_STANDING = auto()
@@ -33,7 +35,9 @@ class State(NamedTuple):
     register_value: str = NO_INPUT
     promised_rank: int = STANDING_RANK
     migrating_value: str | None = None
+    is_upgraded: bool = False
     is_migrated: bool = False
+    is_overdue: bool = False
     is_frozen: bool = False
 
 
@@ -45,8 +49,16 @@ class MigrationModel(Model):
     def iterate_transitions(self, state):
         if state.is_frozen:
             return
-        if self.allows(MigrationRule.FREEZE_AWAITS_THE_MIGRATION, state.is_migrated):
+        rule = MigrationRule.FREEZE_AWAITS_AN_ABSENT_MEMBER
+        if state.is_upgraded:
+            rule = MigrationRule.FREEZE_AWAITS_THE_MIGRATION
+        if self.allows(rule, state.is_migrated or state.is_overdue):
             yield Transition(("freeze",), state._replace(is_frozen=True))
+        if self.enforces(MigrationRule.BARRIER_HAS_A_TIMEOUT):
+            yield Transition(("timeout",), state._replace(is_overdue=True))
+        if not state.is_upgraded:
+            yield Transition(("upgrade",), state._replace(is_upgraded=True), False)
+            return
         if state.is_migrated:
             yield Transition(
                 ("empty disk",), state._replace(disk_value=NO_INPUT, is_disk_current=False), False
@@ -68,6 +80,8 @@ class MigrationModel(Model):
             yield Transition(("manual request", value), successor, False)
 
     def find_violation(self, state):
+        if state.is_overdue and not state.is_migrated and state.promised_rank < MANUAL_RANK:
+            return None
         expected_value = NO_INPUT if state.expected_value == LOST_INPUT else state.expected_value
         return LOST_REQUEST if state.is_frozen and state.register_value != expected_value else None
 

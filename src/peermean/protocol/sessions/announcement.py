@@ -1,6 +1,6 @@
 """An organizer's signed announcement of a session, and its signed close."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 import numpy as np
@@ -16,7 +16,7 @@ from peermean.frozen.interrupted.cancellations import is_signed_cancellation
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Close
-from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap
+from peermean.protocol.core.quorum import MemberMask, decode_bitmap
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.fragments import MAX_ASSEMBLED_BYTES
 from peermean.protocol.instance.session_part import create_plan
@@ -140,8 +140,9 @@ def _is_converted_cancellation(signing_key: bytes, close: Close) -> bool:
     return is_converted and is_signed_cancellation(signing_key, close.session_id, close.signature)
 
 
-def compute_denial_statement(session_id: bytes) -> bytes:
-    return compute_digest("no earlier outcome", session_id)
+def compute_denial_statement(session_id: bytes, expelled_bitmap: bytes = b"") -> bytes:
+    """Without expelled members it is the statement that release 0.5.0 has signed and stored."""
+    return compute_digest("no earlier outcome", session_id, *filter(None, [expelled_bitmap]))
 
 
 def find_expelled_mask(roster: Roster, lineage: Lineage | None) -> MemberMask:
@@ -153,10 +154,8 @@ def find_expelled_mask(roster: Roster, lineage: Lineage | None) -> MemberMask:
     return mask
 
 
-def encode_joint_denial(roster: Roster, denials: Mapping[int, bytes]) -> bytes:
-    """Return the aggregate of `denials`, which are by member, and a bitmap of any members without one."""
-    is_omitted = ~np.isin(range(roster.member_count), list(denials))
-    return aggregate_signatures(denials.values()) + (encode_bitmap(is_omitted) if is_omitted.any() else b"")
+def encode_joint_denial(denials: Iterable[bytes], expelled_bitmap: bytes) -> bytes:
+    return aggregate_signatures(denials) + expelled_bitmap
 
 
 def _verify_joint_denial(roster: Roster, close: Close, lineage: Lineage | None) -> None:
@@ -164,10 +163,14 @@ def _verify_joint_denial(roster: Roster, close: Close, lineage: Lineage | None) 
     is_omitted = decode_bitmap(bitmap, roster.member_count) if bitmap else np.zeros(roster.member_count, bool)
     if not close.is_cancellation or (is_omitted & ~find_expelled_mask(roster, lineage)).any():
         raise ProtocolViolationError("the denial is no cancellation, or omits a member that is not expelled")
-    verify_denial(roster, close.session_id, signature, np.flatnonzero(~is_omitted).tolist())
+    verify_denial(roster, close.session_id, signature, np.flatnonzero(~is_omitted).tolist(), bitmap)
 
 
-def verify_denial(roster: Roster, session_id: bytes, denial: bytes, signers: Sequence[int]) -> None:
+def verify_denial(
+    roster: Roster, session_id: bytes, denial: bytes, signers: Sequence[int], expelled_bitmap: bytes
+) -> None:
     signer_mask = np.isin(range(roster.member_count), signers)
-    if not roster.vote_keys.verify(compute_denial_statement(session_id), signer_mask, denial):
+    if not roster.vote_keys.verify(
+        compute_denial_statement(session_id, expelled_bitmap), signer_mask, denial
+    ):
         raise ProtocolViolationError(f"the denial is not signed by the expected {len(signers)} members")
