@@ -78,7 +78,7 @@ The 28 survivors, model-labelled:
 
 ## Format 5
 
-Sessions that 0.5.0 has admitted have shared vectors, whose owners may stay off. So format 6 keeps the vector and the history encoding, and a session keeps the format of its admission.
+Sessions that 0.5.0 has admitted have shared vectors, whose owners may stay off. So format 6 keeps the history encoding and the vector, except for the [distant volumes](bugs/distant-volumes.md), and a session keeps the format of its admission.
 
 | Option | Verdict |
 |---|---|

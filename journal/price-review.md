@@ -100,6 +100,8 @@ Even a cost at that knot would give about 3 times. Narrowing it needs further su
 
 ### Members that move after the grid
 
+**Superseded:** outcome format 6 [has no second histogram](bugs/distant-volumes.md).
+
 Other moves were worse than the known one: two carriers with 100 times the volume that rise by 30% were covered on 75% of the lanes. Coverage in a fourth period, on seeds 1 to 4 for the two middle rows and 601 to 608 for the others:
 
 | Option | 2 with 20 times, +50% | 2 with 100 times, +30% | 1 with 20 times, +50% | Each freight lane's largest, +50% | Ordinary margin over the error's 95th percentile |

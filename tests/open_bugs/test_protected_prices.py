@@ -24,6 +24,13 @@ def test_margin_under_a_mild_budget_is_narrow():
     assert measure_margin_ratio(Topic().run_session(market.spec, market.create_submissions()), optimum) <= 1.5
 
 
+@expect_failure("no sum of a band shows whether the largest carriers have moved")
+def test_margin_of_a_weighted_price_is_narrow_in_a_calm_period():
+    market = create_market("weighted price", 401)
+    _, session = run_topic(market, [market.create_submissions()] * 2, 401)
+    assert measure_margin_ratio(session, market.find_optimum()) <= 1.5
+
+
 @expect_failure("a cost at a band's outermost knot is taken to be at the end of the range")
 def test_margin_of_a_weighted_price_is_narrow_after_a_move_by_60_percent():
     market = create_market("weighted price", 401)

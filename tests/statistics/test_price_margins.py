@@ -90,6 +90,22 @@ def test_margin_covers_large_carriers_that_move_after_the_first_period(name, fac
     assert np.mean(coverages) >= 0.93
 
 
+@pytest.mark.parametrize("factor", [0.7, 1.3, 1.6, 2.2])
+def test_margin_covers_one_dominant_carrier_that_moves_after_the_first_period(factor):
+    coverages = []
+    for seed in range(401, 405):
+        market = create_market("even volumes", seed)
+        market.volumes[0] = np.minimum(100 * market.volumes[0], market.spec.max_volume)
+        earlier = market.create_submissions()
+        costs = market.minimizers.copy()
+        costs[0] = np.minimum(np.rint(factor * costs[0]), market.spec.maximums)
+        submissions = replace(market, minimizers=costs).create_submissions()
+        _, session = run_topic(market, [earlier, submissions], seed)
+        optimum = np.average(costs, axis=0, weights=market.volumes)
+        coverages.append(score_session(session, (optimum, optimum))["is_covered"].mean())
+    assert np.mean(coverages) >= 0.93
+
+
 def test_margin_covers_large_volumes_if_the_history_has_no_measured_shift():
     market, topic = create_market("large volumes at +50%", 401), Topic()
     topic.run_session(market.spec, market.create_submissions())

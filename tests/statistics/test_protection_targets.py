@@ -276,12 +276,12 @@ def test_a_topic_publishes_its_lanes_month_after_month(member_count, liar_count)
 
 
 @pytest.mark.parametrize(
-    ("kind", "max_lengths"), [("mean", (6800, 3000)), ("weighted price", (24_800, 9100))]
+    ("kind", "max_lengths"), [("mean", (6800, 3000)), ("weighted price", (24_800, 7100))]
 )
 def test_the_vector_of_2000_lanes_is_short_without_and_with_history(kind, max_lengths):
-    """Per lane, the histograms of volumes for a weighted `price_margin` take 3 elements, and later 2.
+    """Per lane, the histograms of volumes for a weighted `price_margin` take 3 elements, and later 1.
 
-    Over 12 seeds, that price takes about 9,000 elements with history, and a mean 2,837 to 2,857.
+    Over 12 seeds, that price takes about 7,000 elements with history, and a mean 2,837 to 2,857.
     """
     table, topic = generate_table(0, 1000), Topic()
     spec = table.create_spec(kind)

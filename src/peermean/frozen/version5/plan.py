@@ -30,10 +30,11 @@ from peermean.statistics.plan import Plan
 from peermean.statistics.pricing.prices import PublishedPrices
 from peermean.statistics.protected.bands import Bands
 from peermean.statistics.protected.history import History
+from peermean.statistics.protected.knots import LaneClass
 from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.protected.price_origins import Origins
 from peermean.statistics.results import LaneResult
-from peermean.statistics.spec import BooleanArray, FloatArray
+from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 from peermean.statistics.vector.columns import (
     LIAR_BOUND_COUNT,
     Columns,
@@ -118,6 +119,10 @@ class _ExactLayout(_PricedLayout, ExactLayout):
 
 
 class _ProtectedLayout(_PricedLayout, ProtectedLayout):
+    def _classify_lanes(self, spec: SessionSpec) -> list[LaneClass]:
+        classes = super()._classify_lanes(spec)
+        return [replace(item, format=replace(item.format, has_distant_volumes=True)) for item in classes]
+
     def open_classes(self, total: FieldVector, opened_groups: BooleanArray) -> list[OpenedClass]:
         pairs = zip(self.encodings, self._vectors, strict=True)
         return [OpenedClass(*pair, self.bands, total, opened_groups) for pair in pairs]

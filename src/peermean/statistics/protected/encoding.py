@@ -125,6 +125,7 @@ class ClassEncoding:
         if len(self.volume_knots) > 1:
             fractions = randomness.draw_fractions("volume knot rounding")[lanes]
             volume_knots = round_weights(self.volume_knots, inputs.weights["volume"][lanes], fractions)
+        if lane_class.format.distant_threshold_count:
             factors = 1 + DISTANCE_NOISE * randomness.draw_offsets("distance")[lanes]
             distant_knots = volume_knots * self._find_distant_costs((costs + cost_noise) * factors)
         if self.table is not None and inputs.curves is not None:

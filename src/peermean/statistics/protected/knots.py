@@ -96,11 +96,13 @@ class LaneFormat:
     table: TableFormat | None = None
     volume_knot_count: int = 1
     """The size of the histogram of volumes, from which a weighted price's margin derives."""
+    has_distant_volumes: bool = False
+    """Only outcome format 5 sets it, because that sum shows where the largest carriers are."""
 
     @property
     def distant_threshold_count(self) -> int:
         """A band repeats the volumes' thresholds but the lowest, for the members far from its center."""
-        return max(self.volume_knot_count - 2, 0) if self.core else 0
+        return max(self.volume_knot_count - 2, 0) if self.core and self.has_distant_volumes else 0
 
     @property
     def grid_positions(self) -> FloatArray:

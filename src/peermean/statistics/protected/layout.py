@@ -30,7 +30,7 @@ from peermean.statistics.protected.figures import (
     count_limited_members,
 )
 from peermean.statistics.protected.inputs import MemberInputs
-from peermean.statistics.protected.knots import classify_lanes
+from peermean.statistics.protected.knots import LaneClass, classify_lanes
 from peermean.statistics.protected.opening import OpenedClass, compute_next_bands, merge_columns
 from peermean.statistics.protected.packing import ClassVector, Levels
 from peermean.statistics.protected.quadratic_cost import WinsorizedCost
@@ -75,7 +75,7 @@ class ProtectedLayout(Layout):
         self._price_shifts: dict[bytes, list[PriceShifts | None]] = {}
         self._unstable_lanes: dict[bytes, BooleanArray] = {}
         offset = 0
-        for lane_class in classify_lanes(spec, member_count, bands):
+        for lane_class in self._classify_lanes(spec):
             self.encodings.append(ClassEncoding(spec, lane_class, bands, contributor_threshold))
             self._vectors.append(ClassVector(lane_class, member_count, offset))
             offset = self._vectors[-1].end
@@ -84,6 +84,9 @@ class ProtectedLayout(Layout):
         position_groups = np.concatenate([*groups, np.full(BLINDING_LENGTH, BLINDING_GROUP)], dtype=np.int32)
         threshold = ContributorThreshold(contributor_threshold, spec.lane_count, member_count, light)
         super().__init__(spec, circuit, position_groups, spec.lane_count, bands.prices, threshold)
+
+    def _classify_lanes(self, spec: SessionSpec) -> list[LaneClass]:
+        return classify_lanes(spec, self._member_count, self.bands)
 
     def compute_contribution(
         self, submission: Submission, random_seed: bytes, member_secret: bytes

@@ -1,7 +1,7 @@
 """The knots of the histogram of volumes that a weighted price has. Only `price_margin` uses it.
 
-It shows how much volume the cap hides, and not whose cost that volume belongs to. A band has it a second
-time for the members with a distant cost, on either side (journal/price-review.md).
+It shows how much volume the cap hides, and not whose cost that volume belongs to. A band of outcome
+format 5 has it a second time for the members with a distant cost (journal/bugs/distant-volumes.md).
 """
 
 import numpy as np

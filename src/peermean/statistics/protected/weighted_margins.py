@@ -1,8 +1,8 @@
 """Estimates the interval around a weighted mean that contains the mean under the true volumes and costs.
 
 Only a grid shows on which side the heaviest members are. A band opens no such sum, because it would show the
-largest carrier's cost in every period. It inherits the shift of the lane's last grid from the history. In
-case they have moved since, it opens how much volume is far from its center, but not on which side.
+largest carrier's cost in every period. It inherits the shift of the lane's last grid from the history. They
+may have moved since, so its margin is at least a multiple of the worst case.
 """
 
 import numpy as np
@@ -11,7 +11,6 @@ from peermean.statistics.histogram.distribution import Distribution
 from peermean.statistics.price_table.axis import SIGNS, convert_to_locations
 from peermean.statistics.pricing.hidden_weights import CappedWeights, compute_shift_factors
 from peermean.statistics.protected.figures import compute_statistic_columns
-from peermean.statistics.protected.knots import add_rows
 from peermean.statistics.protected.opening import OpenedClass
 from peermean.statistics.protected.sums import ClassSums
 from peermean.statistics.spec import FloatArray
@@ -21,13 +20,13 @@ from peermean.statistics.spec import FloatArray
 _CORE_POINT_COUNT, _CORE_REACH = 7, 0.9
 # The share of the worst case that a margin has in addition to the measured shift.
 _MEASURED_SHARE = 0.38
-# The share of the worst case that a band's margin has at least, since the heavy members can have moved after
-# the grid. The second applies if the history has no shift, as that of release 0.4.0.
-_INHERITED_SHARE, _UNMEASURED_SHARE = 0.78, 1.6
+# The multiple of the worst case that a band's margin has at least. Rounding can understate that case.
+_UNMEASURED_SHARE = 1.4
 # A band's worst case is coarser and larger than a grid's, so the inherited shift needs less weight.
 _INHERITED_BIAS_SHARE = 0.5
-# A histogram rounds a volume by up to a factor of 3, and a band an extreme cost to its knots.
-_DISTANT_VOLUME_FACTOR = 2.3
+# Times `concentration_shares`, the multiple of the distance to the extreme cost that a band's margin has at
+# least. The roundings of a single heavy member's cost and volume do not average out.
+_CONCENTRATION_FACTOR = 3
 
 
 def read_volumes(item: OpenedClass) -> CappedWeights:
@@ -66,25 +65,15 @@ def _add_volume_errors(item: OpenedClass, margins: FloatArray) -> FloatArray:
     distances = add_worst_shifts(_MEASURED_SHARE + volumes.concentration_shares)
     if "volume" in sums.tiers:
         return distances + biases
-    min_distances = add_worst_shifts(np.where(item.heavy_shifts == 0, _UNMEASURED_SHARE, _INHERITED_SHARE))
-    min_distances = np.maximum(min_distances, _estimate_distant_shifts(item, volumes))
+    cost_distances = _estimate_extreme_distances(sums)
+    min_distances = np.maximum(
+        add_worst_shifts(_UNMEASURED_SHARE),
+        _CONCENTRATION_FACTOR * volumes.concentration_shares * cost_distances,
+    )
     # After volumes have fallen far below the cap, they round to 0, and equal weights replace them.
     added_shares = 1 - sums.get_contributed_weights("volume") / sums.total_weights
-    min_distances = np.maximum(min_distances, margins + added_shares * _estimate_extreme_distances(sums))
+    min_distances = np.maximum(min_distances, margins + added_shares * cost_distances)
     return np.maximum(distances + _INHERITED_BIAS_SHARE * biases, min_distances)
-
-
-def _estimate_distant_shifts(item: OpenedClass, volumes: CappedWeights) -> FloatArray:
-    """Return the shifts down and up if all volume far from the band's center is at an extreme cost."""
-    weights = volumes.weights
-    # The first sum stands for the step below it too. A `max_volume` of up to 3 has no such sum.
-    steps = np.diff(np.vstack([weights.locations[:1], weights.locations[2:]]), axis=0)
-    if not len(steps):
-        return np.zeros((2, len(item.lanes)))
-    distant_volumes = add_rows(item.read_sums("distant volume knot") * steps)
-    shares = np.minimum(distant_volumes / add_rows(weights.counts * weights.locations), 1)
-    shifts: FloatArray = _DISTANT_VOLUME_FACTOR * shares * _estimate_extreme_distances(item.sums)
-    return shifts
 
 
 def _estimate_extreme_distances(sums: ClassSums) -> FloatArray:
