@@ -3,6 +3,7 @@
 from contextlib import closing
 
 from peermean.protocol.entry import frames
+from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.storage.database import Database
 from peermean.testing.entry_network import EntryNetwork
 from peermean.testing.scenario import FreightSession
@@ -40,8 +41,9 @@ def test_store_without_the_key_file_does_not_reveal_a_submission(tmp_path):
     session = FreightSession(simulation, dense=True)
     with closing(Database(tmp_path)) as database:
         commit_values(database, simulation.nodes[MEMBER].disk)
-    data = session.market.get_submission(MEMBER).to_bytes()
-    assert not any(data in value for value in read_values(tmp_path).values())
+    submission = session.market.get_submission(MEMBER)
+    patterns = submission.to_bytes(), summarize_submission(session.spec, submission)
+    assert not any(pattern in value for value in read_values(tmp_path).values() for pattern in patterns)
 
 
 @parametrize_trigger("delay_seconds", 0, 5, "the next issuer takes over from a slow one")
