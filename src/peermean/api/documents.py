@@ -106,7 +106,7 @@ class EarlierResults(msgspec.Struct, frozen=True):
     sessions: list[SessionInfo]
     fetched_count: int
     unavailable_count: int
-    """Results that a neighbor listed, and that none sent with a valid certificate."""
+    """Results that a neighbor listed, and that none sent with a valid, undisputed certificate."""
 
 
 class WebhookEvent(msgspec.Struct, frozen=True, kw_only=True):

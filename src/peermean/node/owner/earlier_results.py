@@ -2,7 +2,8 @@
 
 No neighbor is trusted. Each roster is pinned by its successor's `previous_id` and authorized by its
 predecessor, and each outcome is verified against its roster. The lists of all neighbors are merged, so one
-honest neighbor with a result suffices.
+honest neighbor with a result suffices. After a joint restore, a cheater can have the result of a session that
+the others have refused. So a result that at most F neighbors list is omitted if another one has the refusal.
 
 The prices of a profit session derive from all its later passes, refused ones included. A member that the
 first pass has counted gets those whatever the policy, as it would if it had only been absent.
@@ -21,7 +22,7 @@ import msgspec
 from peermean.api.documents import EarlierResults, SessionInfo
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError, PeermeanError, UnavailableError
-from peermean.membership.roster import Roster, RosterDocument, verify_document, verify_succession
+from peermean.membership.roster import FAULT_BOUND, Roster, RosterDocument, verify_document, verify_succession
 from peermean.node.archive.earlier_result_store import EarlierSession
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
@@ -218,28 +219,44 @@ class EarlierResultExchange:
                 for session_id, finished_at in decode_peer_data(reply or b"", _list_decoder, "list").items():
                     finish_times[session_id][name] = min(finished_at, time.time())
         return [
-            await self._fetch_result(roster, session_id, sources)
+            await self._fetch_result(roster, session_id, sources, neighbors)
             for session_id, sources in finish_times.items()
             if session_id not in own_ids and not self._results.has_session(session_id)
         ]
 
-    async def _fetch_result(self, roster: Roster, session_id: str, finish_times: dict[str, float]) -> bool:
+    async def _fetch_result(
+        self, roster: Roster, session_id: str, finish_times: dict[str, float], neighbors: list[str]
+    ) -> bool:
         """Skip a neighbor whose failures add up to a timeout, which bounds the cost of a false list."""
         wasted_seconds = self._wasted_seconds
         for name in sorted(finish_times, key=lambda name: (wasted_seconds[name], name)):
             if wasted_seconds[name] >= REQUEST_TIMEOUT_SECONDS or name in self._unresponsive_names:
                 continue
             started_at_seconds = time.monotonic()
-            reply = await self._download_outcome(name, session_id)
-            with suppress(ProtocolViolationError):
-                verified = await asyncio.to_thread(verify_outcome, roster, reply)
-                median_time = sorted(finish_times.values())[len(finish_times) // 2]
-                if verified.session_id.hex() == session_id and self._store_result(
-                    roster, verified, median_time
+            if verified := await self._fetch_outcome(roster, name, session_id):
+                other_names = [item for item in neighbors if item not in finish_times]
+                if len(finish_times) <= FAULT_BOUND and await self._is_disputed(
+                    roster, verified, other_names
                 ):
+                    return False
+                median_time = sorted(finish_times.values())[len(finish_times) // 2]
+                if self._store_result(roster, verified, median_time):
                     return True
             wasted_seconds[name] += time.monotonic() - started_at_seconds
         return False
+
+    async def _is_disputed(self, roster: Roster, verified: VerifiedOutcome, names: list[str]) -> bool:
+        """Return whether one of `names` has a certified outcome of that session with another `refusal`."""
+        session_id = verified.session_id.hex()
+        outcomes = await asyncio.gather(*(self._fetch_outcome(roster, name, session_id) for name in names))
+        return any(item and item.refusal != verified.refusal for item in outcomes)
+
+    async def _fetch_outcome(self, roster: Roster, name: str, session_id: str) -> VerifiedOutcome | None:
+        reply = await self._download_outcome(name, session_id)
+        with suppress(ProtocolViolationError):
+            verified = await asyncio.to_thread(verify_outcome, roster, reply)
+            return verified if verified.session_id.hex() == session_id else None
+        return None
 
     async def _download_outcome(self, name: str, session_id: str) -> bytes:
         return await download_outcome(partial(self._send_request, name), session_id)
