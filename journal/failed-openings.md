@@ -56,6 +56,10 @@ Take VC3: 4 of 9 members return from backups that precede the inputs, and the ot
 So the session can end only with a second certificate. Its locks must stay in any case, because its sum may have been opened.
 A restore *before* the manifest accepts [that risk](forgotten-results.md), because every open session would otherwise stall. Here it would save one session's status and no input.
 
+**Second reading (model-made): it holds for this case, within the present sharing.** In step 1, the 4 restored members and 2 cheaters are a quorum of 9, and the honest disks of both runs are equal. So a refusal would give the second run two certificates.
+Step 2 needs 2 cheaters with 16 indexes, which honest members cannot exclude. It assumes that shares carry no binding commitment; with one, 20 true shares would suffice, but that is another protocol.
+The conclusion is narrower than "no end": an end with a second certificate is what a restore before the manifest already accepts, so the stall is a choice. It does not extend to the next paragraph, as that says.
+
 **Moves and lost disks before the close** have no such proof. Two designs were worked out, and neither was kept:
 
 | Design | What stands in the way |

@@ -19,6 +19,10 @@ A refusal as lost thus asserts that *no honest member's disk has a result*, and 
 
 What remains possible is that honest full members agree from the restore on.
 
+**Second reading (model-made): the proof holds, for a cheater and for `session verify`.** Runs A and B leave equal honest disks, so an outcome in A gives B two certificates, and no function of one file can reject either.
+It needs the cheater's silence, and covers no result that an honest disk has. Three such cases had two answers, and all were fixable: [emptied disks](bugs/emptied-disks-refuse-result.md), [a second restore](bugs/second-restore-refuses-result.md) and [`fetch-earlier`](bugs/fetched-forgotten-result.md).
+It also does not show that the chain must end the session *by itself*. An operator's word that nobody has seen a result would narrow B to withheld certificates, at the price of a manual step for every session.
+
 ## Options
 
 They were compared by argument. Only the last was built.
@@ -48,5 +52,6 @@ On 9 node processes, an intact node started 15 s after the 8 restored ones were 
 - A late node's results need one more slot, and so a quorum of their roster version, if its neighbors have signed or restarted. That takes 2 to 10 s more.
 - A replaced disk that has heard from under 5 neighbors downloads each outcome from 3.
 - A cheater can void the confirmations every 10 s without being named. That matters only if the members are never all up together.
-- A light member [needs 3 gateways](bugs/light-forgotten-result.md). `session fetch-earlier` takes the first result from one neighbor. So does an unmarked copy of a disk from before the gap, until a witness exposes it.
+  A second reader (model-made) judged it no worse for safety, and slightly worse for progress: the cheater could always withhold its signature, but was then named and expelled. Now the honest members that are off are named instead.
+- A light member [needs 3 gateways](bugs/light-forgotten-result.md). `session fetch-earlier` [asks for a refusal](bugs/fetched-forgotten-result.md). An unmarked copy of a disk from before the gap takes the first result from one neighbor, until a witness exposes it.
 - A member that loses its disk again can forget a result that only it had.

@@ -62,6 +62,12 @@ The restored members have the same disks and messages in both runs. The absent o
   All 12 members then had one version 2. But the forgotten result was unknown on all of them, including the only node that had it. That trades a node that is not ready for a lost result, so it was dropped.
   A merge would need a node that serves two versions with one number, and applies both branches' counted members and expulsions.
 
+**Second reading (model-made).**
+
+- **The period: it holds,** given that a quorum must continue without the absent members. The restored members cannot tell the runs apart. It is a choice of progress over safety, not an impossibility: the brief allows a delay.
+  Waiting for every member would protect each period that an intact node knows, and costs all sessions until the last node has started or is expelled. Only the case in which all are restored has no remedy.
+- **The roster version: it holds only in part.** Two branches cannot be avoided, for the same reason. But "one must be given up" is not proven: the last sentence names a merge, which is expensive and not impossible. This is a failed attempt, not a proof.
+
 ## Costs and limits
 
 - After a gap, one absent or cheating member delays every earlier session, also an intact one. Only its return or its expulsion ends that. No rule can do better: that member looks the same with and without a result.

@@ -271,6 +271,16 @@ class Chain:
             if is_counted[self._services.own_index]:
                 self._submissions.locks.restore_lock(record)
 
+    def is_recovered(self, session_id: bytes) -> bool:
+        """Return whether a confirmation shows that a skipped slot has ended the unfinished session."""
+        gap, record = self.succession.gap, self._registry.unfinished.get(session_id)
+        return (
+            gap is not None
+            and record is not None
+            and gap.is_recovered(record.organizer, record.sequence)
+            and not self._registry.list_other_forks(record)
+        )
+
     def has_skipped_version(self, roster: Roster) -> bool:
         """Return whether a slot before the gap has decided `roster`, which lost disks may then have run."""
         decision, gap = roster.document.decision, self.succession.gap
@@ -446,7 +456,9 @@ class Chain:
             adopt_decision()
 
     def _has_skipped_decision(self, session_id: bytes) -> bool:
-        return self.succession.gap is not None and self.find_slot(session_id) is not None
+        return self.succession.gap is not None and (
+            self.find_slot(session_id) is not None or self.is_recovered(session_id)
+        )
 
     def _skip_slots(self) -> None:
         lock, version = self.head.agreement.consensus.voter.lock, self._services.roster.version

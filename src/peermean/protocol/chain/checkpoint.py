@@ -1,6 +1,6 @@
 """The state of the chain between two slots."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Self
 
 import msgspec
@@ -34,6 +34,20 @@ class Checkpoint(msgspec.Struct, array_like=True, frozen=True):
         for record in records:
             checkpoint = checkpoint._consume_session(record)
         return checkpoint
+
+    def iterate_unconsumed_ranges(
+        self, announcement_counts: Mapping[int, int], excluded_sequences: Iterable[tuple[int, int]]
+    ) -> Iterator[SequenceRange]:
+        """`excluded_sequences` has pairs of an organizer and a sequence number."""
+        excluded = (SequenceRange(organizer, number, number + 1) for organizer, number in excluded_sequences)
+        ranges = sorted([*self.consumed_ranges, *excluded])
+        for organizer, count in sorted(announcement_counts.items()):
+            start = 0
+            own_ranges = [item for item in ranges if item.organizer == organizer and item.start < count]
+            for item in (*own_ranges, SequenceRange(organizer, count, count)):
+                if start < item.start:
+                    yield SequenceRange(organizer, start, item.start)
+                start = max(start, item.stop)
 
     def _consume_session(self, record: SessionRecord) -> Self:
         ranges, forks = self.consumed_ranges, self.consumed_forks

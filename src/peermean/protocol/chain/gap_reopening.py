@@ -10,6 +10,8 @@ The chain therefore divides the confirmations into rounds (journal/forgotten-res
    or the gap's confirmation first. A request needs no evidence, because a cheater can also refuse to confirm.
 4. A replaced disk may have signed, and forgotten the gap. So it follows rule 2 until it has caught up.
    A decision that it has fetched until then may be a skipped one, which ends no session by itself.
+5. A confirmation lists the sessions that had an outcome by then. The chain never ends those, and one peer can
+   supply the outcome. A second restore of the same backups can fetch that confirmation without the outcomes.
 """
 
 import math
@@ -20,7 +22,6 @@ from operator import countOf
 
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.roster import FAULT_BOUND
-from peermean.protocol.chain.slot_skips import SKIP_STRIDE
 from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.core.slots import find_slot_number
@@ -86,7 +87,7 @@ class GapReopening(Component):
         """Return whether the verified `outcome` is final. If not, a later round may call `store_outcome`."""
         gap, session_id = self._gap, outcome.progress.session_id
         slot_number = find_slot_number(self.services.roster, outcome.certificate.consensus_id)
-        if gap is None or slot_number is None or not _may_be_skipped(gap, slot_number):
+        if gap is None or slot_number is None or not gap.is_skipped(slot_number):
             if self.check_disk():
                 return True
         elif slot_number >= gap.first_skipped_number and self.accept_evidence(session_id, store_outcome):
@@ -116,7 +117,7 @@ class GapReopening(Component):
         if not self.check_disk():
             self._catch_up_jobs.append(retry)
             return False
-        return not (self._gap and _may_be_skipped(self._gap, slot_number))
+        return not (self._gap and self._gap.is_skipped(slot_number))
 
     def remove_session(self, session_id: bytes) -> None:
         self._deferred_jobs.pop(session_id, None)
@@ -166,9 +167,3 @@ class GapReopening(Component):
 
 def _get_round_slot_number(gap: Gap | None) -> int | None:
     return gap.round_slot_number if gap and not gap.is_confirmed else None
-
-
-def _may_be_skipped(gap: Gap, slot_number: int) -> bool:
-    """An earlier gap ends at the multiple of `SKIP_STRIDE` that precedes `first_skipped_number`."""
-    last_resumption_number = gap.first_skipped_number // SKIP_STRIDE * SKIP_STRIDE
-    return slot_number < last_resumption_number or gap.first_skipped_number <= slot_number < gap.slot_number

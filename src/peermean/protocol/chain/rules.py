@@ -22,7 +22,7 @@ from collections import defaultdict
 from collections.abc import Container, Iterator, Sequence
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.amendments import DecidedChange
@@ -43,7 +43,7 @@ from peermean.protocol.core.frames import Close
 from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import MemberMask, encode_bitmap
 from peermean.protocol.core.slots import MAX_SESSION_COUNT
-from peermean.protocol.lineage.succession import Gap, Succession
+from peermean.protocol.lineage.succession import Succession, open_gap
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.snapshot.certificates import decode_members
 from peermean.statistics.versions import FORMAT_VERSION
@@ -233,20 +233,35 @@ class SlotRules:
             return Agenda(first_skipped_number=self._first_skipped_number)
         confirmed_ids = self._loss_confirmations.list_confirmed_ids(self._unconfirmed_gap.round_slot_number)
         if confirmed_ids and confirmed_ids == self._eligibility.list_pending_ids():
-            return Agenda(confirmed_ids=confirmed_ids)
+            ranges = self._eligibility.checkpoint.iterate_unconsumed_ranges(
+                self._registry.announcement_counts, self._registry.list_unfinished_sequences()
+            )
+            return Agenda(confirmed_ids=confirmed_ids, recovered_ranges=tuple(map(astuple, ranges)))
         return Agenda(reopens_gap=self._reopening.is_requested)
 
     def _derive_gap_value(self, coordinator: int, agenda: Agenda) -> SlotValue | None:
         if agenda != self._build_gap_agenda():
             return None
-        gap = self._unconfirmed_gap
+        gap, admissions = self._unconfirmed_gap, self.admissions
         if (first_number := self._first_skipped_number) is not None:
-            gap = Gap(gap.first_skipped_number if gap else first_number, self.slot_number, self.slot_number)
+            gap = open_gap(self.amendments.state.gap, first_number, self.slot_number)
         elif gap is not None and agenda.reopens_gap:
             gap = replace(gap, round_slot_number=self.slot_number)
         elif gap is not None:
             unadmitted_ids = tuple(key for key in agenda.confirmed_ids if key not in self.admissions)
-            gap = replace(gap, is_confirmed=True, unadmitted_ids=unadmitted_ids)
+            gap = replace(
+                gap,
+                is_confirmed=True,
+                unadmitted_ids=unadmitted_ids,
+                recovered_ranges=agenda.recovered_ranges,
+            )
+            if None in (records := list(map(self._registry.get_record, admissions))):
+                return None
+            admissions = {
+                item.session_id: admissions[item.session_id]
+                for item in filter(None, records)
+                if not gap.is_recovered(item.organizer, item.sequence)
+            }
         return SlotValue(
             succession=replace(self.amendments.state, gap=gap),
             coordinator=coordinator,
@@ -254,7 +269,7 @@ class SlotRules:
             openings=(),
             refusals=(),
             checkpoint=self._eligibility.checkpoint,
-            admissions=tuple(self.admissions.values()),
+            admissions=tuple(admissions.values()),
             consents=self._consents,
         )
 

@@ -73,6 +73,8 @@ class Agenda(msgspec.Struct, array_like=True, frozen=True):
     """All unconsumed sessions, to confirm the gap. The agenda then has no other item."""
     reopens_gap: bool = False
     """Whether a new round of confirmations begins. The agenda then has no other item."""
+    recovered_ranges: tuple[tuple[int, int, int], ...] = ()
+    """With `confirmed_ids`; see `Gap.recovered_ranges`."""
 
     @property
     def session_ids(self) -> list[bytes]:

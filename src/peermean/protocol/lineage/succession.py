@@ -47,6 +47,21 @@ class Gap(msgspec.Struct, array_like=True, frozen=True):
     """Whether every member has confirmed that no skipped slot has consumed one of its sessions."""
     unadmitted_ids: tuple[bytes, ...] = ()
     """The confirmed sessions without an admission, until they are admitted or consumed."""
+    recovered_ranges: tuple[tuple[int, int, int], ...] = ()
+    """The sessions that the checkpoint omits, and that had an outcome at the chain's latest confirmation.
+
+    Each range is an organizer, a first sequence number and a stop.
+    """
+    earlier_slot_ranges: tuple[tuple[int, int], ...] = ()
+    """The `first_skipped_number` and `slot_number` of each earlier, confirmed gap of the chain."""
+
+    def is_skipped(self, slot_number: int) -> bool:
+        """Return whether this gap or an earlier one has skipped that slot."""
+        ranges = (*self.earlier_slot_ranges, (self.first_skipped_number, self.slot_number))
+        return any(start <= slot_number < stop for start, stop in ranges)
+
+    def is_recovered(self, organizer: int, sequence: int) -> bool:
+        return any(item[0] == organizer and item[1] <= sequence < item[2] for item in self.recovered_ranges)
 
 
 class Succession(msgspec.Struct, array_like=True, frozen=True):
@@ -73,6 +88,22 @@ class _ValuePrefix(msgspec.Struct, array_like=True, frozen=True):
 
 
 _prefix_decoder = msgspec.msgpack.Decoder(_ValuePrefix)
+
+
+def open_gap(previous: Gap | None, first_skipped_number: int, slot_number: int) -> Gap:
+    """Return the gap that the resumption slot `slot_number` decides. It extends an unconfirmed one."""
+    if previous is None:
+        return Gap(first_skipped_number, slot_number, slot_number)
+    gap = msgspec.structs.replace(previous, slot_number=slot_number, round_slot_number=slot_number)
+    if not previous.is_confirmed:
+        return gap
+    return msgspec.structs.replace(
+        gap,
+        first_skipped_number=first_skipped_number,
+        is_confirmed=False,
+        unadmitted_ids=(),
+        earlier_slot_ranges=(*gap.earlier_slot_ranges, (previous.first_skipped_number, previous.slot_number)),
+    )
 
 
 def can_continue_chain(previous: Roster, roster: Roster) -> bool:

@@ -45,7 +45,8 @@ intact member loses neither a vote nor an input, however late that is.
 **A joint restore** makes more than F witnesses faulty. A backup therefore carries `RESTORED_KEY`. A member
 that starts with it does not rely on restored witnesses for its inputs, and discards those if over F answers
 are restored or `LOST`. No further answer can then bound its votes, so rule 3 applies to every group, and
-`chain.slot_skips` keeps a quorum of such members from repeating a slot.
+`chain.slot_skips` keeps a quorum of such members from repeating a slot. Disks that are emptied together
+are treated alike.
 As a holder it abstains in all earlier sessions, even if a later backup of a witness has exposed its disk.
 Protocol version 2 did not witness inputs, so no answer confirms those of its backups.
 
@@ -402,8 +403,8 @@ class RollbackDetector:
         return is_conclusive(_list_sources(answers), len(self.witnesses), self._read_count)
 
     def _are_witnesses_restored(self) -> bool:
-        is_any_restored = any(answer.is_restored for answer in self._answers.values())
-        return is_any_restored and self._is_unverifiable(self._discount_restored_answers())
+        """An empty disk counts too. The other witnesses may have been off, and then bound no loss."""
+        return self._is_unverifiable(self._discount_restored_answers())
 
     def _discount_restored_answers(self) -> dict[int, Answer]:
         return {

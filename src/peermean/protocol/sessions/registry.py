@@ -213,6 +213,13 @@ class Registry:
     def count_unfinished_backfill(self, organizer: int) -> int:
         return sum(item.is_backfilled and item.organizer == organizer for item in self.unfinished.values())
 
+    def list_unfinished_sequences(self) -> list[tuple[int, int]]:
+        """Return the organizer and sequence number of each unfinished session and invalid announcement."""
+        return [
+            *((record.organizer, record.sequence) for record in self.unfinished.values()),
+            *((organizer, number) for organizer, numbers in self._invalid_ids.items() for number in numbers),
+        ]
+
     def list_other_forks(self, record: SessionRecord) -> list[SessionRecord]:
         """Return the other sessions with the organizer and sequence number of `record`."""
         others = filter(None, map(self.get_record, set(self.forked_ids) - {record.session_id}))

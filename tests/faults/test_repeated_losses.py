@@ -1,0 +1,73 @@
+"""A result that only one intact member has survives empty disks and repeated restores of the others."""
+
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import astuple
+
+from peermean.protocol.chain.checkpoint import Checkpoint, SequenceRange
+from peermean.protocol.chain.refusals import LOST_SESSION_REASON
+from peermean.protocol.sessions.outcome_store import OutcomeStore
+from tests.protocol.amendments.support import Network
+from tests.protocol.amendments.test_joint_restores import (
+    collect_answers,
+    create_backups,
+    restore_backups,
+    run_session,
+    stop_and_restore,
+    wait_until_recovered,
+)
+
+MEMBERS = range(9)
+*OTHER_MEMBERS, INTACT_MEMBER = MEMBERS
+DONE = {("done", None)}
+
+
+@pytest.mark.parametrize("has_new_session", [False, True])
+def test_disks_that_are_emptied_together_do_not_refuse_the_result_of_an_absent_member(has_new_session):
+    """Members 6 and 7 miss the close, so their records prove the losses but do not bound them."""
+    network = Network(len(MEMBERS))
+    network.submit_inputs(session_id := network.announce_session("first"))
+    network.run_for(3)
+    for member in (6, 7):
+        network.crash(member)
+    network.finish_session(session_id)
+    stop_and_restore(network, dict.fromkeys(range(6), ()))
+    for member in OTHER_MEMBERS:
+        network.restart(member)
+    network.run_for(60)
+    assert collect_answers(network, session_id, OTHER_MEMBERS) == {("delayed", None)}
+    finished_ids = [session_id, run_session(network, "second")] if has_new_session else [session_id]
+    network.restart(INTACT_MEMBER)
+    network.run_for(60)
+    assert all(collect_answers(network, key, MEMBERS) == DONE for key in finished_ids)
+
+
+@pytest.mark.parametrize("delay_seconds", [0, 30])
+@pytest.mark.parametrize("is_in_backups", [False, True])
+def test_second_restore_of_the_same_backups_keeps_the_recovered_result(is_in_backups, delay_seconds):
+    """The lost session makes the first restore confirm its gap. The second one fetches that decision."""
+    network = Network(len(MEMBERS))
+    network.submit_inputs(lost_id := network.announce_session("lost"))
+    backups = {} if is_in_backups else create_backups(network, OTHER_MEMBERS)
+    network.submit_inputs(session_id := network.announce_session("finished"))
+    backups = backups or create_backups(network, OTHER_MEMBERS)
+    network.finish_session(session_id)
+    for _ in range(2):
+        restore_backups(network, backups)
+        network.run_for(delay_seconds)
+        with patch.object(OutcomeStore, "read_outcome", return_value=None):  # The decisions arrive first.
+            network.restart(INTACT_MEMBER)
+            network.run_for(3)
+        for _ in range(3):
+            network.run_for(30)
+            wait_until_recovered(network)
+        assert collect_answers(network, session_id, MEMBERS) == DONE
+        assert collect_answers(network, lost_id, MEMBERS) == {("refused", LOST_SESSION_REASON)}
+    run_session(network, "later")
+
+
+def test_unconsumed_ranges_omit_the_excluded_and_unannounced_sequences():
+    checkpoint = Checkpoint((SequenceRange(0, 2, 4), SequenceRange(0, 12, 13), SequenceRange(1, 0, 2)))
+    ranges = checkpoint.iterate_unconsumed_ranges({0: 9, 1: 2, 2: 1}, [(0, 2), (0, 6)])
+    assert list(map(astuple, ranges)) == [(0, 0, 2), (0, 4, 6), (0, 7, 9), (2, 0, 1)]
