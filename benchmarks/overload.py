@@ -62,11 +62,11 @@ def measure_rate(options: argparse.Namespace, rate: float) -> dict[str, object]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
-    add("--rates", default="0.25,0.5,1,2,4", help="offered sessions per second")
-    add("--seconds", type=float, default=60, help="for which each rate is offered")
-    add("--members", type=int, default=16)
+    add("--rates", default="0.33,0.55,0.8,1.6", help="offered sessions per second")
+    add("--seconds", type=float, default=120, help="for which each rate is offered")
+    add("--members", type=int, default=9)
     add("--lanes", type=int, default=20)
-    add("--entry-frame-ms", type=float, default=40, help="processor time for a received share or entry")
+    add("--entry-frame-ms", type=float, default=30, help="processor time for a received share or entry")
     add("--speed-spread", type=float, default=0.5, help="the members' processor times differ by this share")
     add("--uplink-mbit", type=float, help="slow uplinks instead of slow processors")
     add("--seed", type=int, default=1)

@@ -11,6 +11,7 @@ With one entry every 9 s, 0.33 sessions a second need about three quarters of th
 
 `python -m benchmarks.overload` offers a series to simulated members. Each received share, evidence or entry costs 30 ms, so that 9 members have the load of a large alliance's holders; their speeds differ by up to 50%.
 `--uplink-mbit 20 --lanes 4000` uses slow links instead. The figures are single runs, and seeds differ by about 20%.
+The benchmark's defaults were once 16 members and 40 ms, which is 2.4 times the load; they now match this page.
 
 ## Completed against offered load
 
@@ -25,6 +26,16 @@ Sessions per second over 120 s, each weighted by the share of the members that i
 
 Every run now drains within 18 s of the load's end, and a session is open for 17 s. At 1.6, other seeds of slightly earlier code gave 0.40 and 0.46, and 0.49 to 0.56.
 **Between the capacity and twice that, 75% of the peak was measured,** because the organizer's rate oscillates.
+
+Those runs understate the spread. Seeds 1 to 4 on slow processors, at the commit of the table and after the later fixes of entries, show no regression:
+
+| Offered | Completed: `aa849cf9`; later | Missed inputs | Slowest result, s |
+|---|---|---|---|
+| 0.55 | 0.34 to 0.39; 0.31 to 0.41 | 8 to 25%; 8 to 22% | 25 to 115; 24 to 110 |
+| 1.6 | 0.40 to 0.46; 0.35 to 0.49 | 7 to 23%; 7 to 20% | 31 to 71; 24 to 112 |
+| 0.55 for 90 s, with 16 members and 40 ms (seeds 1 and 2) | 0.26 to 0.27; 0.25 to 0.27 | 19 to 22%; 18 to 20% | 40 to 54; 74 to 78 |
+
+Seed 2 has the highest losses at both commits. Its organizer accepts a third more sessions than the others.
 
 | Real nodes, one run each | Before | After |
 |---|---|---|
@@ -71,11 +82,13 @@ Different lane-mask dealers for shards that overlap raised the capacity on slow 
 - **Counting every overdue session** let a rival block all announcements, as a model-made review showed. Only own sessions count, after their grace period, and one announcement per 30 s always passes.
 - **A longer wait for late receipts** saved no offsets on 1,000 nodes (4.4 MB of evidence per node both times), so most are probably for paused holders. It remains only for long uploads, where an issuer was otherwise replaced.
   It may be the cause of the slower rush above; that was not measured again.
+- **A faster end of the throttle,** which also outlasts a mere outage by minutes. Doubling its rate every 10 s, from 30 s after the last overload, changed nothing on slow processors.
+  On slow uplinks it let 22 sessions through in 17 s, and 6 were refused with their inputs (seed 1; 226 completed inputs instead of 368).
 - *Wrong guess:* a burst's two attempts per member were two entries. The first ends before any share, and holders registered 1.3 entries per member, with the rush. New topics do exceed one batch.
 
 ## What stands in the way
 
-- At the capacity of slow processors, 4 to 13% of the inputs still miss their close. A holder sees only its own delay and the arriving shares, and no reports of slower members.
+- At the capacity of slow processors, 7 to 25% of the inputs still miss their close. A holder sees only its own delay and the arriving shares, and no reports of slower members.
 - A close still restarts a batch whose shares have left. A frozen holder's receipt would be as safe as a promise, but would let a cheater certify an input after the close.
 - The throttle needs several seconds to see a load, so sessions that are announced together and close within seconds are still refused (`tests/open_bugs/test_lost_sessions.py`).
   An organizer that submits nothing sees only its overdue results, 10 s after their closes.

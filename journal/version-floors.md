@@ -26,7 +26,7 @@ The same mechanism thus makes retries free: 120 changed retries with 40 restarts
 | The owner replays old certified versions | The floor is stored, and nothing below it is stored again |
 | The owner raises its floor with free withdrawals, to get more masks | Only the floor of an input resets the issuer's count |
 
-**Continued attempts.** A repeat continues the first phase of the previous request, also for 10 s after its 503. It must not continue the second: `repeat_model` shows that old acknowledgements then hide another copy's later request.
+**Continued attempts.** A repeat continues the first phase of the previous request, also [after its 503](bugs/late-retries-deal-again.md). It continues the second [only with new acknowledgements](bugs/repeat-deals-again.md): `repeat_model` shows that old ones hide another copy's later request.
 With 9 members, 50,000 lanes and 20 Mbit/s uplinks, 0 of 9 members had an input after 8 calls each with floors alone, and 9 of 9 after 2 or 3 calls with the suspension (one run each).
 
 **Costs.** One in 16 corrections takes two more round trips, about 3 KB to each of up to 136 members (computed), and up to 45 signature checks on each. That one needs a write quorum even to become pending. A cheater's valid corrections no longer end after 80 per session; only the request rates limit their CPU cost.

@@ -10,4 +10,4 @@
 - **Rejected.** Renewing the quotas by views: a member with two running neighbors stays in its view, but gets their gossip. Discarding frames by age: a view whose timer cannot start needs its proposal for as long as it lasts. Larger quotas only postpone the fault.
 - **Cost.** A cheater's quota now applies per 120 s instead of per slot. No frame or record changes, and a slot with under 16 views does no further work.
 - **Test.** `tests/faults/test_long_outages.py`. In a simulated outage of 200 views, only the broadcaster's digests still grew, which the quotas bound. The tester's script with node processes was not rerun.
-- **Not fixed.** A returning node drops the current proposal if it arrives before F + 1 neighbors' views, which can cost one view.
+- **Later.** A returning node also [dropped the current proposal](early-proposal-dropped.md).

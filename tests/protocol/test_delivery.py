@@ -270,6 +270,18 @@ def test_repeated_offers_do_not_postpone_the_request_to_another_offerer(member):
     assert [peer for peer, _ in member.pop_frames()] == [cheater, honest]
 
 
+def test_one_request_is_retained_for_an_offerer_that_never_serves_its_message(member):
+    origin, cheater = NEIGHBORS[:2]
+    for _ in range(100):
+        member.broadcaster.handle_offer(cheater, GossipOffer(SESSION_ID, origin, LARGE_DIGEST))
+        while member.timers:
+            member.timers.pop()()
+    assert len(member.pop_frames()) == 100
+    member.outbox.rewind(cheater)
+    member.outbox.flush(cheater)
+    assert member.pop_frames() == [(cheater, GossipRequest(SESSION_ID, LARGE_DIGEST))]
+
+
 def test_offer_from_a_non_neighbor_is_rejected(member):
     offer = GossipOffer(SESSION_ID, NEIGHBORS[0], LARGE_DIGEST)
     with pytest.raises(ProtocolViolationError, match="not a neighbor"):

@@ -38,6 +38,8 @@ GENERATION_VIEW_COUNT = 2 * VIEW_WINDOW
 """After this many further views, a message is obsolete unless it concerns the best certificate."""
 MAX_PROPOSAL_BYTES = MAX_LINK_FRAGMENT_BYTES
 """Of the value and the justification. A proposal can arrive in fragments, but is forwarded as one frame."""
+MAX_UNVALIDATED_BYTES = 2**20
+"""A longer value is forwarded only once it is found valid, which adds that time to each hop."""
 
 
 class Consensus(Step, Generic[Value]):
@@ -62,6 +64,8 @@ class Consensus(Step, Generic[Value]):
         self._is_started = self._reserves_views = False
         self._generation_view = 0
         self._proposals: dict[int, Proposal] = {}
+        self._early_proposals: dict[int, Proposal] = {}
+        """Each neighbor's latest one beyond `VIEW_WINDOW`. It can precede the views after an outage."""
         self._disputed_views: set[int] = set()
         self._values: dict[bytes, tuple[bytes, Value]] = {}
         """Per digest of a proposed or certified value: its encoded and decoded forms."""
@@ -134,6 +138,10 @@ class Consensus(Step, Generic[Value]):
         elif self.clock.get_leader(view - 1) != self.context.own_index:
             self.proposer.collector.cancel()
         self.context.call_soon(partial(self._consider_proposal, view))
+        for sender, proposal in list(self._early_proposals.items()):
+            if proposal.view <= view + VIEW_WINDOW:
+                del self._early_proposals[sender]
+                self.context.call_soon(partial(self._handle_proposal, sender, proposal))
 
     def _start_generation(self, view: int) -> None:
         """Bound the retained messages, since the views continue for as long as a quorum is missing."""
@@ -154,10 +162,7 @@ class Consensus(Step, Generic[Value]):
         view = proposal.view
         if proposal.role != self.role or self.is_decided or self._proposals.get(view) == proposal:
             return
-        if (
-            view in self._disputed_views
-            or not max(self.clock.view - 1, 0) <= view <= self.clock.view + VIEW_WINDOW
-        ):
+        if view in self._disputed_views or not max(self.clock.view - 1, 0) <= view < MAX_VIEW:
             return
         context, leader = self.context, self.clock.get_leader(view)
         digest = compute_value_digest(proposal.value)
@@ -166,12 +171,17 @@ class Consensus(Step, Generic[Value]):
         )
         if not verify_signature(context.roster.members[leader].signing_key, statement, proposal.signature):
             raise ProtocolViolationError(f"the proposal of view {view} has an invalid signature")
+        if view > self.clock.view + VIEW_WINDOW:
+            if sender in context.neighbors:
+                self._early_proposals[sender] = proposal
+            return
         try:
             self._accept_proposal(proposal, digest)
         except ProtocolViolationError as violation:
             self.reject_leader(view, violation)
             return
-        context.broadcast(proposal, leader)
+        if len(proposal.value) <= MAX_UNVALIDATED_BYTES or leader == context.own_index:
+            context.broadcast(proposal, leader)
         pending = self._pending_certificate
         context.call_soon(partial(self._consider_proposal, view))
         if pending is not None and pending.value_digest == digest:
@@ -188,7 +198,8 @@ class Consensus(Step, Generic[Value]):
         if proposal.view in self._proposals:
             # Forwarded once, so that the leader's neighbors see both and skip the view.
             self._disputed_views.add(proposal.view)
-            self.context.broadcast(proposal, self.clock.get_leader(proposal.view))
+            if size <= MAX_UNVALIDATED_BYTES:
+                self.context.broadcast(proposal, self.clock.get_leader(proposal.view))
             raise ProtocolViolationError("two proposals in one view")
         if justification is not None:
             if justification.view >= proposal.view or justification.value_digest != value_digest:
@@ -229,6 +240,10 @@ class Consensus(Step, Generic[Value]):
     def _vote_to_prepare(self, view: int, phase: Phase, value_digest: bytes) -> None:
         if self.clock.is_running and view == self.clock.view:
             self.accepted_view = view
+            proposal, lock = self._proposals[view], self.voter.lock
+            is_valid = phase is Phase.PREPARE or (lock is not None and lock.value == proposal.value)
+            if is_valid and len(proposal.value) > MAX_UNVALIDATED_BYTES:
+                self.context.broadcast(proposal, self.clock.leader)
             self.voter.vote_to_prepare(view, phase, value_digest)
 
     def _handle_certificate(self, sender: int, certificate: Certificate) -> None:
@@ -332,5 +347,6 @@ class Consensus(Step, Generic[Value]):
         self.clock.stop()
         self.proposer.collector.cancel()
         self._proposals.clear()
+        self._early_proposals.clear()
         self._values.clear()
         self.context.call_soon(partial(self._on_decision, decision, value))

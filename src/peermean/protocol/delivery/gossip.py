@@ -49,6 +49,8 @@ class Broadcaster:
         self._digests_served_to_children: set[bytes] = set()
         self._forwarded_frames: dict[bytes, LazyFrame] = {}
         self._served_requests: set[tuple[int, bytes]] = set()
+        self._sent_requests: set[tuple[int, bytes]] = set()
+        """By peer and digest. The outbox retains only the first request for a repeated offer."""
         self._missing: dict[bytes, tuple[int, list[int]]] = {}
         """Per offered digest: the peer that is expected to send it, and the other peers that offered it."""
         self._digest_counts: Counter[int] = Counter()
@@ -140,6 +142,7 @@ class Broadcaster:
             self._seen_digests.discard(digest)
             self._digests_served_to_children.discard(digest)
         self._old_frame_count = len(self._forwarded_frames)
+        self._sent_requests.clear()
         self._served_requests = {key for key in self._served_requests if key[1] in self._forwarded_frames}
 
     def _record_holder(self, peer: int, digest: bytes) -> None:
@@ -157,6 +160,7 @@ class Broadcaster:
         self._renewed_at_seconds = now_seconds
         self._digest_counts.clear()
         self._holders.clear()
+        self._sent_requests.clear()
         self._digests_served_to_children.clear()
         self._seen_digests = set(self._forwarded_frames)
 
@@ -190,5 +194,7 @@ class Broadcaster:
             return False
         peer = offerers.pop(0)
         self._missing[digest] = (peer, offerers)
-        self._outbox.send(peer, encode(GossipRequest(self._context.instance_id, digest)))
+        send = self._outbox.send_once if (peer, digest) in self._sent_requests else self._outbox.send
+        self._sent_requests.add((peer, digest))
+        send(peer, encode(GossipRequest(self._context.instance_id, digest)))
         return True
