@@ -8,7 +8,13 @@ import pytest
 
 from peermean.storage.database import DATABASE_FILE_NAME, QUARANTINE_DIRECTORY_NAME, Database
 from peermean.storage.migrations import open_database
-from peermean.storage.store_format import HEADER_EXTENT, PAGE_SIZE, CorruptionError, read_headers
+from peermean.storage.store_format import (
+    HEADER_EXTENT,
+    PAGE_SIZE,
+    CorruptionError,
+    encode_record,
+    read_headers,
+)
 from peermean.store_keys import OWN_KEY, RESTORED_KEY
 from tests.node.test_database import commit_values, write_image
 
@@ -17,6 +23,7 @@ SNAPSHOT = {OWN_KEY: b"record", "lock/period": b"held", "submission/1": os.urand
 }
 TRANSACTIONS = [{"first": b"a damaged record", "key/0": None}, {"second": b"a later record"}]
 MARK = {RESTORED_KEY: b"1"}
+EMPTY_RECORD_SIZE = len(encode_record(bytes(16), {"padding": b""}))
 
 
 def create_store(directory):
@@ -53,6 +60,21 @@ def test_lost_headers_lose_no_value(tmp_path):
     content, _, states = create_store(tmp_path)
     content[: HEADER_EXTENT.size] = bytes(HEADER_EXTENT.size)
     assert reopen_store(tmp_path, content) == states[-1] | MARK
+
+
+@pytest.mark.parametrize("copy_count", [1, 2])
+def test_record_that_starts_a_page_does_not_pass_for_a_damaged_snapshot(tmp_path, copy_count):
+    with closing(Database(tmp_path)) as database, database.path.open("rb") as file:
+        commit_values(database, SNAPSHOT)
+        while (header := read_headers(file.fileno())[0]).durable_log_size % PAGE_SIZE:
+            padding_size = -(header.durable_log_size + EMPTY_RECORD_SIZE) % PAGE_SIZE
+            commit_values(database, {"padding": bytes(min(padding_size, 200))})
+        commit_values(database, {OWN_KEY: b"the latest record"})
+    content = bytearray(database.path.read_bytes())
+    for offset in 0, PAGE_SIZE, *(extent.offset for extent in header.log.split_copies()[:copy_count]):
+        content[offset : offset + PAGE_SIZE] = bytes(PAGE_SIZE)
+    with pytest.raises(CorruptionError):
+        reopen_store(tmp_path, content)
 
 
 @pytest.mark.parametrize("pages", [(0, 1), (1, 0), (3, 1), (0, 3)])

@@ -42,6 +42,7 @@ from peermean.storage.store_format import (
     encode_empty_file,
     encode_header,
     encode_record,
+    encode_snapshot,
     encode_value,
     is_dispensable,
     is_inline,
@@ -350,8 +351,7 @@ class Database:
         return writes
 
     def _stage_checkpoint(self, writes: list[_Write], needs_new_extent: bool = False) -> None:
-        marker = os.urandom(MARKER_SIZE)
-        snapshot = encode_record(marker, self.index)
+        snapshot = encode_snapshot(self.index)
         required_size = len(snapshot) + max(len(snapshot) // 4, MIN_FREE_LOG_BYTES)
         has_size = required_size <= self._header.spare_log.size // COPY_COUNT <= MAX_LOG_SLACK * required_size
         if not has_size or self._unwritten_spare_size:
@@ -359,7 +359,7 @@ class Database:
         elif needs_new_extent:
             self._replace_spare_log(self._header.spare_log.size)
         old_log, new_log = self._header.log, self._header.spare_log
-        self._header = Header(marker, new_log, old_log, copy_count=COPY_COUNT)
+        self._header = Header(snapshot[:MARKER_SIZE], new_log, old_log, copy_count=COPY_COUNT)
         padded_size = 0 if self._is_spare_log_zeroed else new_log.size // COPY_COUNT
         self._write_groups += [
             [*writes, *_list_log_writes(new_log, 0, snapshot.ljust(padded_size, b"\0"))],

@@ -20,6 +20,7 @@ from peermean.storage.store_format import (
     Header,
     encode_header,
     find_record,
+    is_snapshot,
     read_headers,
     round_to_pages,
 )
@@ -48,13 +49,13 @@ def truncate_damaged_log(path: Path) -> bool:
 
 
 def _find_log(content: mmap.mmap) -> Header | None:
-    """Both copies of a log begin with the same record, whose marker is random, unlike an erased page."""
+    """Both copies of a log begin with the same snapshot. A later record can also start a page."""
     offsets: dict[bytes, int] = {}
     for offset in range(HEADER_EXTENT.size, len(content), PAGE_SIZE):
         marker = content[offset : offset + MARKER_SIZE]
         start = offsets.setdefault(marker, offset)
         record = find_record([content[start:offset]], 0, marker) if len(set(marker)) > 1 else None
-        if record and content[offset : offset + len(record)] == record:
+        if record and is_snapshot(record) and content[offset : offset + len(record)] == record:
             log = Extent(start, COPY_COUNT * (offset - start))
             return Header(marker, log, Extent(round_to_pages(len(content)), 0), copy_count=COPY_COUNT)
     return None

@@ -44,6 +44,7 @@ UNREADABLE_TIMEOUT_SECONDS = 60.0
 
 _HEADER_MARKER = b"peermean store\n\0"
 _RECORD_PREFIX = struct.Struct(f"<{MARKER_SIZE}sII")  # The marker, and the payload's size and CRC-32.
+_CHECKSUM = struct.Struct("<I")
 _NONCE = bytes(12)  # Each key encrypts one value.
 
 
@@ -79,7 +80,7 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     """It fits in one sector, so the disk replaces each copy atomically."""
 
     marker: bytes
-    """Random bytes that start each record of `log`."""
+    """Starts each record of `log`; see `encode_snapshot`."""
     log: Extent
     spare_log: Extent
     """The previous log. It stays allocated until the next checkpoint has overwritten it again."""
@@ -157,14 +158,29 @@ def encode_record(marker: bytes, content: object) -> bytes:
     return _RECORD_PREFIX.pack(marker, len(payload), zlib.crc32(payload)) + payload
 
 
+def encode_snapshot(index: dict[str, Entry]) -> bytes:
+    """Return the first record of a new log. Its marker is random, except that it ends with the checksum."""
+    payload = _encoder.encode(index)
+    checksum = zlib.crc32(payload)
+    marker = os.urandom(MARKER_SIZE - _CHECKSUM.size) + _CHECKSUM.pack(checksum)
+    return _RECORD_PREFIX.pack(marker, len(payload), checksum) + payload
+
+
+def is_snapshot(record: bytes) -> bool:
+    """Return whether the valid `record` provably starts its log. Up to version 4, no marker shows that."""
+    marker, _, checksum = _RECORD_PREFIX.unpack_from(record)
+    return bool(marker.endswith(_CHECKSUM.pack(checksum)))
+
+
 def encode_header(header: Header) -> bytes:
     return COPY_COUNT * encode_record(_HEADER_MARKER, (FORMAT_VERSION, header)).ljust(PAGE_SIZE, b"\0")
 
 
 def encode_empty_file() -> bytes:
     log = Extent(HEADER_EXTENT.size, COPY_COUNT * PAGE_SIZE)
-    header = Header(os.urandom(MARKER_SIZE), log, Extent(log.offset + log.size, 0), copy_count=COPY_COUNT)
-    return encode_header(header) + COPY_COUNT * encode_record(header.marker, {}).ljust(PAGE_SIZE, b"\0")
+    snapshot = encode_snapshot({})
+    header = Header(snapshot[:MARKER_SIZE], log, Extent(log.offset + log.size, 0), copy_count=COPY_COUNT)
+    return encode_header(header) + COPY_COUNT * snapshot.ljust(PAGE_SIZE, b"\0")
 
 
 def encode_value(key: str, value: bytes, location: ValueLocation, output: memoryview) -> None:
