@@ -218,7 +218,9 @@ def test_organizer_cannot_lock_a_period_by_cancelling_an_ordinary_session_as_hal
     for node in simulation.nodes[1:]:
         node.engine.receive_frames(0, [encode(cancellation)])
         assert not node.engine.chain.eligibility.are_cancellations_allowed(simulation.roster, [cancellation])
-        assert node.engine.owner.is_session_open(session.id)
+        assert node.engine.owner.is_session_open(session.id)  # A status shows only a durable close.
+        status = node.engine.owner.get_status(session.id)
+        assert (status.status, status.is_cancellation_pending) == ("open", False)
 
 
 def test_session_with_a_decided_cancellation_gets_no_result_while_its_organizer_is_away():

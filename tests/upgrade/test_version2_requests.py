@@ -49,11 +49,12 @@ def test_only_the_organizers_cancellation_of_that_session_is_converted():
         ),
         replace(valid, session_id=b"\1" * 32),
         replace(valid, is_cancellation=False),
-        replace(valid, denial=b"\1"),
         replace(valid, signature=valid.signature + bytes(300)),
     ):
-        with pytest.raises(ProtocolViolationError, match=r"not signed by the (organizer|expected)"):
+        with pytest.raises(ProtocolViolationError, match="not signed by the organizer"):
             verify_close(roster, 0, close)
+    with pytest.raises(ProtocolViolationError, match="denial is not signed by the expected"):
+        verify_close(roster, 0, replace(valid, denial=b"\1"))
 
 
 @pytest.mark.parametrize("is_withdrawn", [False, True])
