@@ -10,4 +10,4 @@
 
 **Test.** `tests/files/test_stated_exceptions.py`. The tester's script passes on node processes.
 
-**Cost.** `Evergreen` under `Expires` needs one option. The functions of a pivot table are a closed list, here in English and partly in three other languages.
+**Cost.** A text such as `Q4 FY26` under `Expires` needs one option. [Some others](refused-descriptions.md) no longer do. The functions of a pivot table are a closed list, here in English and partly in three other languages.

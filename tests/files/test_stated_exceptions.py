@@ -61,6 +61,8 @@ def read_rates(column, text, **options):
     [
         *(("expires", text) for text in ("Jun-26", "2026-06", "06/2026", "June 2026", "2026-Q2", "2025")),
         *(("expires", text) for text in ("30JUN2026", "June 30th, 2026", "Expired")),
+        *(("expires", text) for text in ("Q3 2026", "Q4 FY26", "Never signed", "Open bid")),
+        *(("effective", text) for text in ("Q1 2027", "Open", "Never")),
         ("thru", "Nov-26"),
         ("effective", "Jan-27"),
     ],
@@ -78,6 +80,8 @@ def test_rate_that_may_not_apply_needs_a_meaning(column, text):
         ("expires", "Dec-26"),
         ("expires", "2026"),
         ("expires", "N/A"),
+        *(("expires", text) for text in ("Open", "Evergreen", "Q4 2026", "Q4 2027")),
+        ("effective", "Q4 2026"),
         ("effective", "12/2026"),
         ("end", "Dock 12"),
     ],

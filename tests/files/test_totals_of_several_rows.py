@@ -16,7 +16,7 @@ def read_first_cost(text, options):
     return read_costs(text.replace("|", "\n"), SPEC, **options)["CHI-ATL"]
 
 
-@pytest.mark.parametrize("name", ["Trucks", "Hauls", "No. of runs", "Viajes"])
+@pytest.mark.parametrize("name", ["Trucks", "Class 8 trucks", "Hauls", "No. of runs", "Viajes"])
 def test_total_beside_an_unknown_count_needs_a_meaning(name):
     text = f"Lane,{name},Total Cost|CHI-ATL,3,5700|DAL-LAX,2,5000"
     entry = f"total cost=total of {name.lower()}"
@@ -31,6 +31,8 @@ def test_total_beside_an_unknown_count_needs_a_meaning(name):
     [
         "Weekly cost for 2 loads per lane|Lane,Cost|CHI-ATL,3800",
         "Budget (2 truckloads each)|Lane,Cost|CHI-ATL,3800",
+        "Cost per week 2 loads|Lane,Cost|CHI-ATL,3800",
+        "Week 12 cost for 2 loads|Lane,Cost|CHI-ATL,3800",
         "Lane,Cost|CHI-ATL,3800||Each price covers 2 trips",
     ],
 )
@@ -64,6 +66,9 @@ def test_total_that_repeats_under_one_load_number_is_an_error():
     [
         ("Lane,Stops,Transit days,Miles,Week,Total Cost|CHI-ATL,3,2,716,5,1900", TOTAL),
         ("Load,Lane,Axles,Total Cost|48211,CHI-ATL,5,1900", TOTAL),
+        ("Lane,Class,Kms,Axles,Total Cost|CHI-ATL,70,950,5,1900", TOTAL),
+        ("Week 12 loads|Lane,Cost|CHI-ATL,1900", {}),
+        ("Acme Freight - Week 12 loads|Lane,Cost|CHI-ATL,1900", {}),
         ("Lane,Trucks,Cost|CHI-ATL,3,1900", {}),
         ("Means of 1,240 loads|Lane,Cost|CHI-ATL,1900", {}),
         ("Rates for 2027 loads on 53' trucks|Lane,Cost|CHI-ATL,1900", {}),

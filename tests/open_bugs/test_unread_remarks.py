@@ -25,6 +25,11 @@ ORDINARY_FILES = {
         LOAD_OPTIONS,
     ),
     "customer headings": (f"{HEADER}Acme Foods,,\n{ROWS}Globex,,\n48310,DAL-LAX,2600.00\n", LOAD_OPTIONS),
+    "unknown plural beside a total": (
+        "Lane,Doors,Total Cost\nCHI-ATL,2,1900\n",
+        {"cost_column": "Total Cost"},
+    ),
+    "week inside a title": ("Report for week 12 loads\nLane,Cost\nCHI-ATL,1900\n", {}),
     "matrix of whole dollars": ("Origin,ATL,LAX,IND\nCHI,1900,,\nDAL,,2500,\nMEM,,,1000\n", {}),
 }
 

@@ -47,6 +47,8 @@ _COUNT_COLUMN = re.compile(
     rf"(?:.*[ #])?(?:loads|trips|shipments|moves)|volume|n|count\b.*|(?:{FLAT_UNIT}|order"
     r"|invoice) count|anzahl"
 )
+_MEASURE_COLUMN = re.compile(r"(?:.* )?(?:class|axles|kms|kilomet(?:er|re)s)")
+"""These names end like a plural, but do not count loads."""
 _SUM_COLUMN = re.compile(
     r"(?!.*(?:per |/|rate|price|avg|average|mean)).*(?:\bsum|total|spend|gesamt|amount|paid|billed)"
 )
@@ -251,6 +253,7 @@ class AmountColumnChecker:
         return (
             not self._has_load_numbers
             and name.endswith("s")
+            and not _MEASURE_COLUMN.fullmatch(name)
             and classify_column(name) in ("other", "attribute")
             and not DESCRIPTIVE_FLAG_COLUMN.search(name)
             and not self._meanings.covers_column(self._get_name(index))

@@ -35,8 +35,11 @@ _COST_SUBJECT = re.compile(
     r"(?: (?:are|is|in|quoted|shown|given|\S{3}))*"
     r"|usd|cad|eur|[$€£]|)[ (]*$"
 )
-_LOAD_COUNT = re.compile(rf"(?<![\w.,])(?:[2-9]|[1-9][0-9]) ?(?:x )?{FLAT_UNIT}(?:loads|s)\b")
-"""In a table with one row per lane, each cost may be that of so many loads."""
+_LOAD_COUNT = re.compile(
+    rf"(?<![\w.,])(?<!^week )(?<![,:] week )(?<! - week )"
+    rf"(?:[2-9]|[1-9][0-9]) ?(?:x )?{FLAT_UNIT}(?:loads|s)\b"
+)
+"""In a table with one row per lane, each cost may be that of so many loads. `Week 12 loads` is no count."""
 _PERCENTAGE = re.compile(r"(?<![0-9])(?<![0-9] )(?:%|\b(?:pct|per ?cent|percentage)\b)")
 _NEUTRAL_UNIT = re.compile(rf"(?:(?:per )?{FLAT_UNIT}|flat|in|net|q[1-4]|20\d\d|dollars?|\W)*")
 

@@ -23,12 +23,16 @@ _VALIDITY_COLUMN = re.compile(
     r"|eff(?:ective)?\.?|starts?|from|since|ab)(?: (?:date|dt|on))?"
 )
 _RANGE_SEPARATOR = re.compile(" (?:-|\u2013|to|thru|through) ")
+_NO_END = re.compile("open(?:[ -]ended)?|evergreen|never|ongoing|indefinite(?:ly)?", re.I)
+_LEADING_QUARTER = re.compile("^(q[1-4])[ /-]([0-9]{4})$", re.I)
 
 
 def _parse_limit(text: str, is_end: bool) -> list[date]:
     """Return the possible days. A month, quarter or year stands for its first or its last."""
+    if is_end and _NO_END.fullmatch(text):
+        return [date.max]
     month = parse_month(text)
-    period = parse_period(f"{month:%Y-%m}" if month else text)
+    period = parse_period(f"{month:%Y-%m}" if month else _LEADING_QUARTER.sub(r"\2-\1", text))
     return parse_possible_dates(text) or ([period[is_end]] if period else [])
 
 
