@@ -153,7 +153,7 @@ def test_discarded_input_stays_discarded_if_the_outcome_commits_after_the_check(
     record = engine.lifecycle.registry.read_required_record(bytes.fromhex(session.id))
     assert record.session_id in engine.lifecycle.unreported_ids
     engine.services.rollback_detector.loss_cause = "old-disk"
-    engine.lifecycle.repair._resolve_unchecked_inputs()
+    engine.lifecycle.repair._resolve_unchecked_inputs(engine.services.rollback_detector)
     stop_dropping()
     simulation.run_for(10)
     assert not get_owner(simulation).get_status(session.id).has_input
