@@ -81,10 +81,10 @@ def has_signed(network, member):
     )
 
 
-def send_from_cheater(network, reply):
+def send_from_cheater(network, reply, sender=CHEATER):
     lifecycle = network.get_member(TARGET).engines[0].lifecycle
-    network.run_on_member(TARGET, lambda: lifecycle.handle_finished(CHEATER, Finished(reply.result_id)))
-    network.run_on_member(TARGET, lambda: lifecycle.handle_outcome_reply(CHEATER, reply))
+    network.run_on_member(TARGET, lambda: lifecycle.handle_finished(sender, Finished(reply.result_id)))
+    network.run_on_member(TARGET, lambda: lifecycle.handle_outcome_reply(sender, reply))
 
 
 @pytest.mark.parametrize("is_result_kept", [True, False])
@@ -180,3 +180,40 @@ def test_request_for_a_new_round_from_a_stranger_is_rejected():
     stranger = next(member for member in range(1, 12) if member not in network.roster.neighbors[0])
     with pytest.raises(ProtocolViolationError, match="not a neighbor"):
         get_chain(network, 0).reopening._handle_request(stranger, ReopeningRequest(0))
+
+
+@pytest.mark.parametrize("is_expelled_first", [False, True])
+def test_expelled_member_and_two_cheaters_give_no_member_a_second_answer(is_expelled_first):
+    """`TARGET` has confirmed the gap, and the expelled member never does. Its offers are delayed."""
+    network = Network()
+    network.submit_inputs(session_id := network.announce_session("first"))
+    *cheaters, expelled_member = network.roster.neighbors[TARGET][-3:]
+    members = [member for member in range(len(network.nodes)) if member != expelled_member]
+    backups = create_backups(network, members)
+    network.finish_session(session_id)
+    reply = OutcomeReply(bytes.fromhex(session_id), get_outcome(network, TARGET, session_id))
+    restore_backups(network, backups)
+    network.run_until(lambda: all(has_signed(network, member) for member in members))
+    network.run_for(5)
+    stop_dropping = network.drop_frames(
+        lambda source, _, data: (
+            source == TARGET and describe_frame(data).type_name in ("Finished", "ReopeningRequest")
+        )
+    )
+
+    def send_replies():
+        for sender in (*cheaters, expelled_member):
+            send_from_cheater(network, reply, sender)
+
+    if not is_expelled_first:
+        send_replies()
+    network.propose_changes(expelled=(network.get_name(expelled_member),))
+    network.run_until(lambda: network.get_roster(TARGET).version == 2, step_seconds=0.0005)
+    if is_expelled_first:
+        network.run_until(lambda: get_chain(network, TARGET).succession.gap.is_confirmed, step_seconds=0.0005)
+        send_replies()
+    network.run_for(40)
+    stop_dropping()
+    network.run_for(90)
+    expected_answer = ("refused", LOST_SESSION_REASON) if is_expelled_first else ("done", None)
+    assert collect_answers(network, session_id, members) == {expected_answer}

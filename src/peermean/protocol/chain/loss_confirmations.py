@@ -47,6 +47,8 @@ class UndecidedSessions(NamedTuple):
     """Sorted. A restored organizer can reuse sequence numbers, so equal counts can hide a session."""
     unfinished_ids: tuple[bytes, ...] = ()
     """Sorted. Empty for `NO_GAP`."""
+    expelled_members: tuple[int, ...] = ()
+    """Sorted. One of them may have helped to supply a result since the earlier signatures."""
 
 
 class LossConfirmations(SignatureFlood):
@@ -72,6 +74,11 @@ class LossConfirmations(SignatureFlood):
         self._changed_at_seconds = math.inf
         self._is_complete = False
         self._sessions = UndecidedSessions(NO_GAP, ())
+
+    @property
+    def session_ids(self) -> tuple[bytes, ...]:
+        """Those that need a confirmation."""
+        return self._sessions.session_ids
 
     def has_signed(self, session_id: bytes) -> bool:
         """Return whether this disk has confirmed the session, so that no earlier one has seen its end."""
@@ -112,12 +119,15 @@ class LossConfirmations(SignatureFlood):
         )
 
     def _list_unsigned_members(self) -> list[int]:
-        is_expelled, members = self._find_expelled_mask(), range(self.services.roster.member_count)
-        return [member for member in members if member not in self._signatures and not is_expelled[member]]
+        members = set(range(self.services.roster.member_count))
+        return sorted(members.difference(self._signatures, self._sessions.expelled_members))
 
     def _update_statement(self) -> None:
         now_seconds = self.services.host.get_monotonic_seconds()
-        if (sessions := self._find_sessions()) != self._sessions:
+        if (sessions := self._find_sessions()).session_ids:
+            is_expelled = self._find_expelled_mask()[: self.services.roster.member_count]
+            sessions = sessions._replace(expelled_members=tuple(is_expelled.nonzero()[0].tolist()))
+        if sessions != self._sessions:
             self._sessions, self._is_complete, self._changed_at_seconds = sessions, False, now_seconds
         self._update_overdue_sessions(now_seconds >= self._changed_at_seconds + ABSENCE_TIMEOUT_SECONDS)
         self._set_statement(compute_digest("lost sessions", self.services.roster.roster_id, sessions))
@@ -131,7 +141,6 @@ class LossConfirmations(SignatureFlood):
             if sessions.round_slot_number == NO_GAP or (self._reopening.is_round_durable and not is_early):
                 self._reopening.is_accepting = False
                 self._sign_statement()
-            self._handle_new_signatures()  # A missing member may have been expelled.
 
     def _update_overdue_sessions(self, has_timed_out: bool) -> None:
         is_overdue = has_timed_out and self._sessions.round_slot_number == NO_GAP

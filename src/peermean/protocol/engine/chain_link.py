@@ -7,6 +7,8 @@ overtaken and lost sessions announced again, and retires the chain after its las
 from contextlib import suppress
 from itertools import compress
 
+from msgspec.structs import replace
+
 from peermean.errors import ForbiddenError, InvalidInputError, PeermeanError
 from peermean.membership.amendments import apply_decision
 from peermean.membership.decisions import RosterDecision
@@ -24,7 +26,7 @@ from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.engine.summarizer import Summarizer
 from peermean.protocol.entry.prekey_store import SECRET_PREFIX
 from peermean.protocol.lineage.lineage import ClosedSession, LinkedChain
-from peermean.protocol.sessions.registry import SessionRecord
+from peermean.protocol.sessions.registry import SessionRecord, compute_period_digest
 from peermean.protocol.snapshot.certificates import decode_members
 from peermean.statistics.spec import SessionSpec
 
@@ -89,6 +91,7 @@ class ChainLink(Component):
                 self._chain.head.agreement.rules.amendments.is_overtaken, self._list_own_records()
             ):
                 self._add_overtaken_session(record)
+        self._record_loss_times()
         if self._overtaken_ids:
             self._repeat_announcements()
         self._retire_if_ended()
@@ -123,8 +126,12 @@ class ChainLink(Component):
         mask = decode_bitmap(bitmap, self._roster.total_member_count) if bitmap else ()
         return frozenset(compress(self._roster.member_ids, mask))
 
-    def has_announced(self, spec: SessionSpec) -> bool:
-        return self._owner.has_announced(spec)
+    def has_announced(self, spec: SessionSpec, ignores_deadline: bool) -> bool:
+        deadlines = {spec.closes_at}
+        if ignores_deadline:
+            session_ids = self._registry.list_period_sessions(compute_period_digest(spec.topic, spec.period))
+            deadlines.update(self._registry.read_required_record(key).closes_at for key in session_ids)
+        return any(self._owner.has_announced(replace(spec, closes_at=item)) for item in deadlines)
 
     def repeat_announcement(self, spec: SessionSpec) -> bool:
         self.request_renewal()
@@ -218,6 +225,18 @@ class ChainLink(Component):
     def _list_own_records(self) -> list[SessionRecord]:
         return [record for record in self._registry.unfinished.values() if record.is_owner_announcement]
 
+    def _record_loss_times(self) -> None:
+        """A session that is past `closes_at` already has probably had a result, which all may have lost."""
+        now_seconds, session_ids = (
+            self.services.host.get_unix_seconds(),
+            self._chain.loss_confirmations.session_ids,
+        )
+        for record in filter(None, map(self._registry.unfinished.get, session_ids)):
+            is_open = record.is_open and now_seconds < (record.closes_at or 0)
+            if is_open and record.lost_at is None and record.organizer == self.services.own_index:
+                record.lost_at = now_seconds
+                self._registry.save_record(record)
+
     def _add_overtaken_session(self, record: SessionRecord) -> None:
         key = _OVERTAKEN_PREFIX + record.session_id.hex()
         if self.services.host.read(key) is None:
@@ -227,6 +246,7 @@ class ChainLink(Component):
     def _repeat_announcements(self) -> None:
         """A session that its organizer has closed, cancelled or replaced meanwhile is not repeated.
 
+        If a refusal has taken over half of the time until `closes_at`, that is postponed by the delay.
         If a later chain has a gap, the member that has supplied a refusal may be sending its replacement.
         """
         host = self.services.host
@@ -239,13 +259,12 @@ class ChainLink(Component):
             if gap_chains and not self._chain.others.has_known(session_id, timeout_seconds):
                 continue
             record = self._registry.read_required_record(session_id)
-            has_ended = (
-                record.is_closed
-                or record.signed_cancellation
-                or record.is_past_deadline(host.get_unix_seconds())
-            )
-            spec = self._registry.get_spec(record)
-            is_replaced = any(chain.has_announced(spec) for chain in chains)
-            if has_ended or is_replaced or chains[-1].repeat_announcement(spec):
+            spec, now_seconds = self._registry.get_spec(record), host.get_unix_seconds()
+            has_ended = record.is_closed or record.is_past_deadline(now_seconds)
+            if record.lost_at and spec.closes_at and now_seconds > (record.lost_at + spec.closes_at) / 2:
+                has_ended = record.is_closed and not record.is_past_deadline(now_seconds)
+                spec = replace(spec, closes_at=spec.closes_at + now_seconds - record.lost_at)
+            is_replaced = any(chain.has_announced(spec, record.lost_at is not None) for chain in chains)
+            if has_ended or record.signed_cancellation or is_replaced or chains[-1].repeat_announcement(spec):
                 host.write(_OVERTAKEN_PREFIX + session_id.hex(), b"1")
                 self._overtaken_ids.remove(session_id)

@@ -53,7 +53,7 @@ class LinkedChain(Protocol):
     def find_counted_ids(self, session_id: bytes) -> frozenset[bytes] | None:
         """Return the members that the session has counted, or None until this member knows its end."""
 
-    def has_announced(self, spec: SessionSpec) -> bool:
+    def has_announced(self, spec: SessionSpec, ignores_deadline: bool) -> bool:
         """Return whether this member has a session with `spec` in the chain, unless refused or cancelled."""
 
     def repeat_announcement(self, spec: SessionSpec) -> bool:
