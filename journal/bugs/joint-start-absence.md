@@ -3,6 +3,7 @@
 - **Found by** a model that tested the record of clients' requests.
 - **Symptom.** Nine of 12 nodes start together. The session stays `delayed`, and a correction answers 503, although the same nine finish it if they keep running. A new roster version was such a start.
 - **Cause.** A running member acts on 5 of its 8 witnesses. A starting one needs 6, and 5 of 7 in each substitute group.
+- **Fix.** [Wide groups](../wide-witness-groups.md) raise that to 22% for 16 to 48 members and from about 200, after the first start. `tests/faults/test_joint_starts.py` and `tests/alliance/test_joint_start.py` show it. The rest of this entry precedes that fix.
 - **No fix for a restart while the neighbors are the witnesses.** Suppose that some disk let a member act after hearing 5 neighbors. Start it from that disk with its 2 cheating neighbors and 3 honest ones, and let it vote.
   Then restore the disk, and start it with the cheaters and the other 3. No honest party saw both runs, so the second equals a first start, and the member votes again. This holds for any content of the disk, a mark of a clean stop included.
   The same two runs let it acknowledge a correction after the first has had the earlier input counted.

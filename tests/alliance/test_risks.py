@@ -3,7 +3,7 @@
 import numpy as np
 
 from peermean.alliance.risks import estimate_tolerated_absence
-from peermean.protocol.liveness.witness import compute_thresholds, list_witness_groups
+from peermean.protocol.liveness.witness import compute_vote_write_counts, list_witness_groups
 from peermean.testing.cheaters.trials import get_roster
 
 MEMBER_COUNT = 100
@@ -21,8 +21,9 @@ def test_tolerated_absence_is_where_the_quorum_starts_to_fail():
         is_present = ~np.array(sample_subsets(absent_count))
         can_act = np.zeros_like(is_present)
         for member in range(MEMBER_COUNT):
-            for group in list_witness_groups(roster, member):
-                is_witnessed = is_present[:, group].sum(axis=1) >= compute_thresholds(roster, len(group))[0]
+            groups = list_witness_groups(roster, member)
+            for index, write_count in compute_vote_write_counts(roster, groups).items():
+                is_witnessed = is_present[:, groups[index]].sum(axis=1) >= write_count
                 can_act[:, member] |= is_present[:, member] & is_witnessed
         index_counts = [can_act[:, shard.holders].sum(axis=1) for shard in roster.shard_assignment.shards]
         return np.mean((can_act.sum(axis=1) >= roster.quorum) & (np.min(index_counts, axis=0) >= 36))

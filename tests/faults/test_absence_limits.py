@@ -27,7 +27,7 @@ def test_stopped_member_keeps_its_input_if_three_neighbors_lose_their_disks_at_o
     assert close_and_check_counted(session)
 
 
-@expect_failure("members with three absent neighbors wait for their disk check")
+@expect_failure("members of so small an alliance have no wide group, and wait for a sixth neighbor")
 def test_session_and_correction_complete_after_a_joint_start_with_a_quarter_absent(session):
     simulation = session.simulation
     for member in simulation.roster.neighbors[MEMBER][-3:]:

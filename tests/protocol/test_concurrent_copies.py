@@ -25,7 +25,11 @@ from tests.protocol.frame_support import decode_frame
 
 MEMBER_COUNT = 48
 ROSTER = create_members(MEMBER_COUNT, 8, 0)[1]
-MEMBER = next(member for member in range(1, MEMBER_COUNT) if len(list_witness_groups(ROSTER, member)) > 1)
+MEMBER = next(member for member in range(1, MEMBER_COUNT) if len(list_witness_groups(ROSTER, member)[-1]) < 8)
+"""It votes through substitute groups."""
+WIDE_MEMBER = next(
+    member for member in range(1, MEMBER_COUNT) if len(list_witness_groups(ROSTER, member)[-1]) > 8
+)
 GROUPS = list_witness_groups(ROSTER, MEMBER)
 
 
@@ -47,12 +51,13 @@ def request_vote(node, send_vote):
     node.execute(node.host, lambda: node.engine.services.vote_witnesses.call_when_witnessed(0, send_vote))
 
 
-def delay_witness_frames(simulation, generator):
-    """Reorder the requests of `MEMBER`. Two witnesses per group acknowledge all, and show no record."""
-    transmit, cheaters = simulation.transmit, {peer for group in GROUPS for peer in group[:2]}
+def delay_witness_frames(simulation, generator, member=MEMBER):
+    """Reorder the requests of `member`. Two witnesses per neighborhood acknowledge all, and show nothing."""
+    groups = (group for group in list_witness_groups(ROSTER, member) if len(group) <= 8)
+    transmit, cheaters = simulation.transmit, {peer for group in groups for peer in group[:2]}
 
     def transmit_late(source, destination, data):
-        frame = decode_frame(data) if source == MEMBER else None
+        frame = decode_frame(data) if source == member else None
         if not isinstance(frame, WitnessQuery | WitnessStore):
             transmit(source, destination, data)
         elif destination not in cheaters:
@@ -80,16 +85,17 @@ def test_copies_that_start_together_deal_once(seed):
     assert find_violations(history) == []
 
 
+@pytest.mark.parametrize("member", [MEMBER, WIDE_MEMBER])
 @pytest.mark.parametrize("seed", range(40))
-def test_copies_vote_at_most_once_in_any_order_of_their_requests(seed):
+def test_copies_vote_at_most_once_in_any_order_of_their_requests(seed, member):
     simulation, generator, send_vote = Simulation(MEMBER_COUNT, seed), random.Random(seed), Mock()
     simulation.run_for(2.5)
-    delay_witness_frames(simulation, generator)
-    copy = create_copy(simulation, MEMBER)
+    delay_witness_frames(simulation, generator, member)
+    copy = create_copy(simulation, member)
     copy.start()
     if seed % 2:
-        simulation.restart(MEMBER)
-    for node in (copy, simulation.nodes[MEMBER]):
+        simulation.restart(member)
+    for node in (copy, simulation.nodes[member]):
         simulation.call_later(generator.random() ** 2 / 2, partial(request_vote, node, send_vote))
     simulation.run_for(5)
     assert send_vote.call_count <= 1

@@ -92,7 +92,7 @@ def test_frames_arrive_once_and_in_order_although_relays_drop_repeat_and_pause(s
             relay, frame = generator.choice(forwarded)
             send_frame(simulation, frame, relay, frame.destination)
         if index == 20:
-            simulation.pause(forwarded[-1][0])
+            simulation.pause([relay for relay, frame in forwarded if len(frame.ciphertext) > 1000][-1])
     simulation.run_until(lambda: len(get_recorder(simulation).notes) >= len(expected))
     simulation.run_for(5)
     assert get_recorder(simulation).notes == expected

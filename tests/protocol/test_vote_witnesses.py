@@ -12,7 +12,11 @@ from tests.protocol.frame_support import decode_frame
 
 MEMBER_COUNT = 100
 ROSTER = create_members(MEMBER_COUNT, 8, 0)[1]
-MEMBER = next(member for member in range(1, MEMBER_COUNT) if len(list_witness_groups(ROSTER, member)) == 3)
+MEMBER = next(
+    member
+    for member in range(1, MEMBER_COUNT)
+    if list(map(len, list_witness_groups(ROSTER, member))) == [8, 7, 7]
+)
 GROUPS = list_witness_groups(ROSTER, MEMBER)
 
 
@@ -36,9 +40,9 @@ def cut_groups(simulation, group_indexes):
     simulation.partition([MEMBER], [peer for index in group_indexes for peer in GROUPS[index][4:]])
 
 
-def test_groups_are_disjoint_and_each_has_a_common_neighbor():
+def test_substitute_groups_are_disjoint_and_each_has_a_common_neighbor():
     for member in range(MEMBER_COUNT):
-        groups = list_witness_groups(ROSTER, member)
+        groups = [group for group in list_witness_groups(ROSTER, member) if len(group) <= 8]
         assert len({member}.union(*groups)) == 1 + sum(map(len, groups))
         assert all(set.intersection(*(set(ROSTER.neighbors[peer]) for peer in group)) for group in groups)
 

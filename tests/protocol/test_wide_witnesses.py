@@ -17,8 +17,8 @@ WIDE_ORDER = sorted(WIDE_GROUP, key=NEIGHBORS.__contains__)
 """Its first `WRITE_COUNT` members include too few neighbors to witness a vote."""
 
 
-def request_vote(simulation, slot_number=0):
-    node, send_vote = simulation.nodes[MEMBER], Mock()
+def request_vote(simulation, slot_number=0, member=MEMBER):
+    node, send_vote = simulation.nodes[member], Mock()
     witnesses = node.engine.services.vote_witnesses
     node.execute(node.host, lambda: witnesses.call_when_witnessed(slot_number, send_vote))
     simulation.run_for(5)

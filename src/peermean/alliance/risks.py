@@ -4,7 +4,7 @@ import numpy as np
 
 from peermean.crypto.sharing.parameters import READ_QUORUM
 from peermean.membership.roster import Roster
-from peermean.protocol.liveness.witness import compute_thresholds, list_witness_groups
+from peermean.protocol.liveness.witness import compute_vote_write_counts, list_witness_groups
 
 SAMPLE_COUNT = 200
 REQUIRED_SUCCESS_SHARE = 0.95
@@ -21,9 +21,10 @@ def estimate_tolerated_absence(roster: Roster) -> int:
     ranks = np.array([generator.permutation(roster.member_count) for _ in range(SAMPLE_COUNT)])
     last_ranks = np.empty_like(ranks)
     for member in range(roster.member_count):
+        groups = list_witness_groups(roster, member)
         witness_ranks = [
-            np.sort(ranks[:, group])[:, -compute_thresholds(roster, len(group)).write_count]
-            for group in list_witness_groups(roster, member)
+            np.sort(ranks[:, groups[index]])[:, -write_count]
+            for index, write_count in compute_vote_write_counts(roster, groups).items()
         ]
         last_ranks[:, member] = np.minimum(ranks[:, member], np.max(witness_ranks, axis=0))
     limits = np.sort(last_ranks)[:, -roster.quorum]

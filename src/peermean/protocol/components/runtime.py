@@ -75,7 +75,9 @@ class Runtime:
         ]
         rollback_detectors[0].check_listeners.append(self._notify_disk_check)  # It includes late verdicts.
         recovery = self._record_recovery = RecordRecovery(roster, own_index, host, witness, epoch.value)
-        vote_witnesses = self._vote_witnesses = VoteWitnesses(host, detector, epoch, rollback_detectors)
+        vote_witnesses = self._vote_witnesses = VoteWitnesses(
+            roster, host, detector, epoch, rollback_detectors, self._handle_storage_checked
+        )
         self.services = Services(
             roster,
             identity,

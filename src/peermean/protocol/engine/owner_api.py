@@ -97,7 +97,8 @@ class OwnerApi(OwnerInputs):
         if self._chain.is_renewal_required:
             raise UnavailableError(f"{RECOVERY_MESSAGE}; retry")
         is_caught_up = self._lifecycle.catch_up.has_all_announcements(self._own_index)
-        if not (self._is_exempt_from_checks or (self._services.rollback_detector.is_ready and is_caught_up)):
+        is_checked = self._services.rollback_detector.is_ready or self._services.vote_witnesses.can_vote
+        if not (self._is_exempt_from_checks or (is_checked and is_caught_up)):
             raise UnavailableError(NOT_READY_MESSAGE)
         if not self._registry.is_below_session_limit(self._own_index):
             raise LimitExceededError(

@@ -220,5 +220,5 @@ class Registers:
     def _inform_witnesses(self) -> None:
         self._is_record_throttled, self._has_unwitnessed_writes = self._has_unwitnessed_writes, False
         if self._is_record_throttled:
-            self._services.rollback_detector.record_action(None)
+            self._services.vote_witnesses.record_action()
             self._services.host.call_later(WITNESS_DELAY_SECONDS, self._inform_witnesses)

@@ -6,6 +6,12 @@ fails the check of the group that witnessed it. All groups must have been checke
 two running copies could each fence the other in a different group.
 Only the neighbors witness inputs.
 
+**A member with a wide group** has its votes witnessed by that group, or by 2F + 2 neighbors. So g - F - 1
+neighbors and the wide group suffice to check its disk for votes, although its inputs await one more answer.
+Release 0.5.0 used 2F + 1 neighbors or a substitute group. That *reduced check* therefore applies only to a
+disk on which a process of a later release could vote, and which is no marked backup. Each process
+that uses it thus descends from one that has checked every group, or from the first process below.
+
 **The handover** to the next roster version is witnessed like a vote, and a member casts it once, so at most
 one of its processes ever has it. In the next version, that process is the *first* once a write quorum of any
 group has answered that it has lost no record and seen no other epoch. It then votes and hands over without
@@ -25,15 +31,19 @@ from dataclasses import dataclass
 from functools import partial
 from operator import attrgetter
 
+from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import WitnessAcknowledgement, WitnessAnswer, WitnessConflict
 from peermean.protocol.core.host import Host
-from peermean.protocol.core.quorum import HONEST_MAJORITY_COUNT
 from peermean.protocol.core.step import Callback, ProtocolViolationError
 from peermean.protocol.core.timeouts import SUBSTITUTE_AFTER_SECONDS, WITNESS_REFRESH_SECONDS
 from peermean.protocol.liveness.epoch import Epoch
 from peermean.protocol.liveness.failure_detector import FailureDetector
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
+from peermean.protocol.liveness.witness import compute_vote_write_counts
+from peermean.store_keys import RESTORED_KEY
 
+_FULLY_CHECKED_KEY = "witness/fully-checked"
+"""Present once a process on this disk has passed the check of every group, or has been the first process."""
 _is_superseded = attrgetter("is_superseded")
 
 
@@ -47,10 +57,19 @@ class _PendingVote:
 
 
 class VoteWitnesses:
-    """`detectors` has one per group of `list_witness_groups`."""
+    """`detectors` has one per group of `list_witness_groups`.
+
+    `on_ready` is called when a reduced check lets this process vote.
+    """
 
     def __init__(
-        self, host: Host, failure_detector: FailureDetector, epoch: Epoch, detectors: list[RollbackDetector]
+        self,
+        roster: Roster,
+        host: Host,
+        failure_detector: FailureDetector,
+        epoch: Epoch,
+        detectors: list[RollbackDetector],
+        on_ready: Callback,
     ) -> None:
         self.detectors = detectors
         self.is_vote_withheld: Callable[[int], bool] = lambda slot_number: False
@@ -59,7 +78,19 @@ class VoteWitnesses:
         self._epoch = epoch
         self._failure_detector = failure_detector
         self._pending_votes: list[_PendingVote] = []
-        self._substitutes = {peer: detector for detector in detectors[1:] for peer in detector.witnesses}
+        self._on_ready = on_ready
+        self._first_process_counts = [detector.write_count for detector in detectors]
+        write_counts = compute_vote_write_counts(roster, [detector.witnesses for detector in detectors])
+        self._vote_detectors = [detectors[index] for index in write_counts]
+        for index, write_count in write_counts.items():
+            detectors[index].write_count = write_count
+        self._has_wide_group = len(detectors[-1].witnesses) > roster.policy.degree
+        if host.read(RESTORED_KEY) is not None:
+            host.delete_prefix(_FULLY_CHECKED_KEY)
+        self._is_fully_checked = host.read(_FULLY_CHECKED_KEY) is not None
+        self._could_vote = False
+        """The value of `can_vote` in the last round."""
+        self._substitutes = {peer for detector in detectors[1:] for peer in detector.witnesses}
         self._unsynchronized_peers: set[int] = set()
         self._refresh_at_seconds = host.get_monotonic_seconds()
         self._has_handover = False
@@ -70,7 +101,7 @@ class VoteWitnesses:
 
     @property
     def can_vote(self) -> bool:
-        is_checked = all(detector.is_checked for detector in self.detectors)
+        is_checked = all(detector.is_checked for detector in self.detectors) or self._passes_reduced_check()
         return (is_checked and not self.is_superseded) or self.is_first_process
 
     @property
@@ -87,6 +118,12 @@ class VoteWitnesses:
         self._record_vote(self.detectors[0], vote)
         self._host.call_later(SUBSTITUTE_AFTER_SECONDS, partial(self._ask_substitutes, vote))
         self.update_votes()
+
+    def record_action(self) -> None:
+        """Expose every disk without the writes so far as old, without waiting for that."""
+        self.detectors[0].record_action(None)
+        if self._has_wide_group and not self.detectors[0].is_checked:
+            self.detectors[-1].record_action(None)
 
     def is_state_lost(self, slot_number: int, is_price_vote: bool = False) -> bool:
         return any(detector.is_state_lost(slot_number, is_price_vote) for detector in self.detectors)
@@ -139,7 +176,12 @@ class VoteWitnesses:
             state = self._failure_detector.watch_peer(peer)
             if state.is_connected and not state.is_suspected:
                 self._unsynchronized_peers.remove(peer)
-                self._substitutes[peer].handle_link_restored(peer)
+                for detector in self.detectors[1:]:
+                    if peer in detector.witnesses:
+                        detector.handle_link_restored(peer)
+        could_vote, self._could_vote = self._could_vote, self.can_vote
+        if self._could_vote and not (could_vote or self.detectors[0].is_checked):
+            self._on_ready()
         if not all(vote.is_witnessed for vote in self._pending_votes):
             for neighbor in self.detectors[0].witnesses:  # Substitutes are asked once too many are suspected.
                 self._failure_detector.watch_peer(neighbor)
@@ -149,14 +191,25 @@ class VoteWitnesses:
         """Send the votes that are witnessed, and ask the substitutes for those that the neighbors delay."""
         self._record_handover()
         is_checked = self.can_vote
+        if is_checked and self._has_wide_group and not self._is_fully_checked:
+            self._is_fully_checked = True
+            self._host.write(_FULLY_CHECKED_KEY, b"")
         for vote in list(self._pending_votes):
             if self.is_state_lost(vote.slot_number, vote.is_price_vote):
                 self._pending_votes.remove(vote)
             elif vote.is_witnessed and is_checked and not self.is_vote_withheld(vote.slot_number):
                 self._pending_votes.remove(vote)
                 vote.send_vote()
-            elif self._count_live_neighbors() < HONEST_MAJORITY_COUNT:
+            elif self._count_live_neighbors() < self.detectors[0].write_count:
                 self._ask_substitutes(vote)
+
+    def _passes_reduced_check(self) -> bool:
+        neighbors = self.detectors[0]
+        return (
+            self._is_fully_checked
+            and self.detectors[-1].is_checked
+            and (neighbors.is_checked or neighbors.is_probably_current)
+        )
 
     def _record_handover(self) -> None:
         if self._successor is None or not self.can_vote:
@@ -169,14 +222,15 @@ class VoteWitnesses:
                 successor.accept_handover()
 
         if not any(item.may_have_handed_over for item in self.detectors):
-            for detector in self.detectors:
+            for detector in self._vote_detectors:
                 detector.record_handover(handle_witnessed)
 
     def _check_first_process(self) -> None:
         """After a change of the epoch, this process may itself have acted in a lower one."""
         is_eligible = self._epoch.value == self._initial_epoch
-        for detector, witnesses in zip(self.detectors, self._first_epoch_witnesses, strict=True):
-            if is_eligible and len(witnesses) >= detector.write_count:
+        groups = zip(self.detectors, self._first_epoch_witnesses, self._first_process_counts, strict=True)
+        for detector, witnesses, required_count in groups:
+            if is_eligible and len(witnesses) >= required_count:
                 if detector is self.detectors[0]:  # An upgrade can add another group to a used version.
                     detector.confirm_first_run()
                 if self._has_handover:
@@ -189,7 +243,7 @@ class VoteWitnesses:
     def _ask_substitutes(self, vote: _PendingVote) -> None:
         if not vote.is_witnessed and not vote.has_asked_substitutes:
             vote.has_asked_substitutes = True
-            for detector in self.detectors[1:]:
+            for detector in self._vote_detectors[1:]:
                 self._record_vote(detector, vote)
 
     def _record_vote(self, detector: RollbackDetector, vote: _PendingVote) -> None:

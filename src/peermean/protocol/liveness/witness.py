@@ -1,5 +1,6 @@
 """Who witnesses for whom, and a witness's store of other members' progress records."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -21,13 +22,15 @@ from peermean.store_keys import OWN_KEY
 
 SUBSTITUTE_GROUP_COUNT, HOLDER_SUBSTITUTE_GROUP_COUNT = 2, 3
 """Each group adds tolerance in an outage, and costs some at a restart (journal/substitute-witnesses.md)."""
-MAX_WIDE_GROUP_SIZE = 63
+MAX_WIDE_GROUP_SIZE = 64
 MAX_RECORD_BYTES = 65_536
 _PEERS_PREFIX = "witness/peers/"
 COMPLETE_KEY = _PEERS_PREFIX + "complete"
 """Present if this disk has every record that was ever acknowledged."""
 _FIRST_NEW_GROUP_KEY = _PEERS_PREFIX + "first-new-group"
 """The release that this disk ran before had no group from this index on, and no wide group."""
+_NEW_WIDE_GROUPS_KEY = _PEERS_PREFIX + "new-wide-groups"
+"""This disk has run release 0.5.0, in which no member with a substitute group had a wide one."""
 _COPY_PREFIX = _PEERS_PREFIX + "copy/"
 _RESTORED_PREFIX = "witness/restored-peers/"
 _NO_RECORD = WitnessStore(0, b"")
@@ -41,19 +44,31 @@ class Thresholds(NamedTuple):
 
 
 def compute_thresholds(roster: Roster, group_size: int) -> Thresholds:
-    """A group that is larger than a neighborhood may have all of the alliance's cheaters."""
+    """A group that is larger than a neighborhood may have the cheaters of all that cover it."""
     if group_size <= roster.policy.degree:
         return Thresholds(HONEST_MAJORITY_COUNT, group_size - FAULT_BOUND)
-    total = group_size + roster.byzantine_bound + 1
+    total = group_size + _compute_wide_fault_bound(roster) + 1
     return Thresholds(total // 2, total - total // 2)
 
 
+def compute_vote_write_counts(roster: Roster, groups: Sequence[Sequence[int]]) -> dict[int, int]:
+    """Return, by the index of each of a member's `groups` that may witness its votes, the write count.
+
+    A wide group replaces the substitute groups, and makes up for one more acknowledgement of the neighbors.
+    """
+    counts = {index: compute_thresholds(roster, len(group)).write_count for index, group in enumerate(groups)}
+    wide_index = len(groups) - 1
+    if len(groups[wide_index]) <= roster.policy.degree:
+        return counts
+    return {0: counts[0] + 1, wide_index: counts[wide_index]}
+
+
 def list_witness_groups(roster: Roster, member: int) -> list[tuple[int, ...]]:
-    """Return the neighbors of `member`, and then its substitute groups.
+    """Return the neighbors of `member`, its substitute groups, and its wide group.
 
     A substitute group consists of the other neighbors of one neighbor, to which links stand anyway. It is
     useful only if it shares no member with an earlier group, so in a small alliance there may be none. The
-    member then has one *wide* group of everybody within two hops.
+    *wide* group is everybody within two hops.
     """
     groups, members = [roster.neighbors[member]], roster.members
     for center in sorted(roster.neighbors[member], key=lambda peer: (peer - member) % roster.member_count):
@@ -61,10 +76,16 @@ def list_witness_groups(roster: Roster, member: int) -> list[tuple[int, ...]]:
         is_reachable = members[member].address or all(members[peer].address for peer in group)
         if is_reachable and set().union(*groups).isdisjoint(group):
             groups.append(group)
-    if len(groups) == 1 and (wide_group := _select_wide_group(roster, member)):
-        groups.append(wide_group)
     is_holder = bool(roster.shard_assignment.list_held_shard_indexes(member))
-    return groups[: 1 + (HOLDER_SUBSTITUTE_GROUP_COUNT if is_holder else SUBSTITUTE_GROUP_COUNT)]
+    del groups[1 + (HOLDER_SUBSTITUTE_GROUP_COUNT if is_holder else SUBSTITUTE_GROUP_COUNT) :]
+    if wide_group := _select_wide_group(roster, member):
+        groups.append(wide_group)
+    return groups
+
+
+def _compute_wide_fault_bound(roster: Roster) -> int:
+    """A wide group lies within the neighborhoods of its member and of that one's neighbors."""
+    return min(roster.byzantine_bound, FAULT_BOUND * (1 + roster.policy.degree))
 
 
 def _select_wide_group(roster: Roster, member: int) -> tuple[int, ...]:
@@ -75,7 +96,7 @@ def _select_wide_group(roster: Roster, member: int) -> tuple[int, ...]:
     is_useful = (
         roster.member_count // 4 > len(neighbors) - HONEST_MAJORITY_COUNT
         and len(neighbors) < len(group) <= MAX_WIDE_GROUP_SIZE
-        and compute_thresholds(roster, len(group)).read_count <= len(group) - roster.byzantine_bound
+        and len(group) > 3 * _compute_wide_fault_bound(roster)
     )
     return group if is_useful else ()
 
@@ -89,6 +110,12 @@ def mark_new_groups_complete(host: Host, had_substitutes: bool) -> None:
     """Call it when upgrading a store from before release 0.5.0. It has lost no record of a later group."""
     if host.read(OWN_KEY) is not None:
         host.write(_FIRST_NEW_GROUP_KEY, b"%d" % (1 + SUBSTITUTE_GROUP_COUNT * had_substitutes))
+
+
+def mark_new_wide_groups_complete(host: Host) -> None:
+    """Call it when upgrading a store of release 0.5.0."""
+    if host.read(OWN_KEY) is not None:
+        host.write(_NEW_WIDE_GROUPS_KEY, b"")
 
 
 class Witness:
@@ -179,10 +206,12 @@ class Witness:
             self._send_reply(peer, answer)
 
     def _is_new_group(self, member: int, group_index: int) -> bool:
-        if not group_index or (stored := self._host.read(_FIRST_NEW_GROUP_KEY)) is None:
+        if not group_index:
             return False
-        group = list_witness_groups(self._roster, member)[group_index]
-        return group_index >= int(stored) or len(group) > self._roster.policy.degree
+        is_wide = len(list_witness_groups(self._roster, member)[group_index]) > self._roster.policy.degree
+        if (stored := self._host.read(_FIRST_NEW_GROUP_KEY)) is not None:
+            return group_index >= int(stored) or is_wide
+        return is_wide and group_index > 1 and self._host.read(_NEW_WIDE_GROUPS_KEY) is not None
 
     def _is_record_restored(self, member: int, group_index: int) -> bool:
         return not group_index and self._host.read(_get_restored_key(member)) is not None

@@ -19,7 +19,7 @@ from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, MANIFEST_ROLE
 from peermean.protocol.instance.context import SCRATCH_PREFIX, get_scratch_prefix
-from peermean.protocol.liveness.witness import mark_new_groups_complete
+from peermean.protocol.liveness.witness import mark_new_groups_complete, mark_new_wide_groups_complete
 from peermean.protocol.sessions.announcement import convert_cancellation, sign_close
 from peermean.protocol.sessions.period_locks import (
     RECENT_PREFIX,
@@ -36,8 +36,8 @@ from peermean.statistics.repeats.differencing import summarize_submission
 UNSHARED_REQUEST_PREFIX = "unshared-request/"
 BARRIER_PREFIX = "migration-barrier/"
 _MIGRATED_KEY = "chain-started"
-_SHARDED = b"2"
-"""The value of `_MIGRATED_KEY` after `_migrate_to_shards`. Releases 0.3.0 and 0.4.0 wrote 1."""
+_SHARDED, _CURRENT = b"2", b"3"
+"""The values of `_MIGRATED_KEY` in release 0.5.0 and in this one. Releases 0.3.0 and 0.4.0 wrote 1."""
 LOCKS_MIGRATED_KEY = "locks-normalized"
 RELEASED_SESSIONS_KEY = "released-sessions"
 """The IDs of the sessions that were unfinished at the first start of release 0.4.0 or later."""
@@ -78,6 +78,9 @@ def migrate_store(
 ) -> None:
     """Convert the keys of `roster`, unless that has been done."""
     if (stage := host.read(_MIGRATED_KEY)) == _SHARDED:
+        mark_new_wide_groups_complete(host)
+        host.write(_MIGRATED_KEY, _CURRENT)
+    if stage in (_SHARDED, _CURRENT):
         return
     if not host.list_keys(RELEASED_SESSIONS_KEY) and not host.list_lost_keys(RELEASED_SESSIONS_KEY):
         host.write(RELEASED_SESSIONS_KEY, encode(list(registry.unfinished)))
@@ -148,7 +151,7 @@ def _migrate_to_shards(host: Host, registry: Registry, submissions: SubmissionSt
         if not is_vote:
             host.delete_prefix(key)
     host.delete_prefix("guest-waiver/")
-    host.write(_MIGRATED_KEY, _SHARDED)
+    host.write(_MIGRATED_KEY, _CURRENT)
 
 
 def list_marked_sessions(host: Host, prefix: str) -> list[bytes]:
