@@ -235,12 +235,14 @@ class Tunnel:
         if now_seconds - self._swept_at_seconds > IDLE_ROUND_SECONDS:
             self._swept_at_seconds = now_seconds
             self._expire_senders(now_seconds)
+        # Later segments on a light member's other links share its uplink with earlier ones.
+        shared_bytes = sum(item.window_bytes for item in self._timed_senders.values()) * self._is_light
         for peer, sender in list(self._timed_senders.items()):
             if not sender.queue or (self._roster.is_light(peer) and not sender.resend_budget):
                 del self._timed_senders[peer]
                 continue
             sent_at_seconds = sender.send_times[0] if sender.send_times else sender.attempted_at_seconds
-            upload_seconds = 2 * sender.window_bytes / MIN_UPLINK_BYTES_PER_SECOND
+            upload_seconds = max(2 * sender.window_bytes, shared_bytes) / MIN_UPLINK_BYTES_PER_SECOND
             timeout_seconds = DOWN_ROUND_TRIPS * self._clock.round_trip_seconds + upload_seconds
             if self._is_light and sender.stream_number:
                 timeout_seconds += 2 * ACKNOWLEDGEMENT_DELAY_SECONDS
