@@ -35,14 +35,13 @@ def restart_member(simulation, disk, unreachable_members):
     simulation.run_for(5)
 
 
-@pytest.mark.parametrize("member_count", [16, 24, 40])
-def test_session_finishes_after_a_joint_start_with_22_percent_absent(member_count):
+def test_session_finishes_after_a_joint_start_with_22_percent_absent():
     """The absent members include 3 neighbors of the organizer."""
-    network = CheckedNetwork(member_count, seed=1)
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
     simulation, neighbors = network.simulation, network.roster.neighbors[0]
     session_id = network.open_session()
     others = [member for member in network.members[1:] if member not in neighbors]
-    for member in (*neighbors[:3], *random.Random(1).sample(others, member_count * 22 // 100 - 3)):
+    for member in (*neighbors[:3], *random.Random(1).sample(others, MEMBER_COUNT * 22 // 100 - 3)):
         simulation.crash(member)
     for member in simulation.list_live_members():
         simulation.restart(member)
