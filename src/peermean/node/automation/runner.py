@@ -1,6 +1,6 @@
-"""Recurring sessions and standing submissions, which the owner enables.
+"""Recurring sessions and standing submissions, which the owner enables, and resubmissions.
 
-Both are derived from the node's sessions on every run, so a restart neither repeats nor skips an action.
+All are derived from the node's sessions on every run, so a restart neither repeats nor skips an action.
 """
 
 import asyncio
@@ -19,6 +19,7 @@ from peermean.api.documents import Schedule, SessionInfo
 from peermean.errors import ConflictError, PeermeanError
 from peermean.node.automation.export_store import ExportStore
 from peermean.node.automation.file_access import FileAccess
+from peermean.node.automation.resubmission import Resubmitter
 from peermean.node.automation.schedules import ScheduleStore, check_period
 from peermean.node.automation.standing import MissingExportError, StandingSubmitter, get_action_name
 from peermean.node.monitoring.alerts import STANDING_FAILURE_REASON, AlertMonitor
@@ -61,6 +62,9 @@ class Automation:
         self._clock = clock
         self._previous_errors: dict[str, str] = {}
         self._standing = StandingSubmitter(config.standing_submissions, sessions, exports)
+        self._resubmitter = Resubmitter(
+            engines, sessions, {rule.topic for rule in config.standing_submissions}
+        )
         self._file_access = FileAccess()
         self._announcement_task: asyncio.Task[None] | None = None
 
@@ -84,11 +88,18 @@ class Automation:
             for session in self._standing.list_due_sessions()
             if can_announce or session.roster_version in ready_versions
         ]
-        due_names = {*actions, *(get_action_name(session.id) for session in sessions)}
+        resubmissions = {
+            f"resubmission to session {session_id}": partial(
+                self._resubmitter.submit_stored_input, session_id, lost_id
+            )
+            for session_id, lost_id in (self._resubmitter.list_due_sessions() if can_announce else ())
+        }
+        due_names = {*actions, *resubmissions, *(get_action_name(session.id) for session in sessions)}
         self.errors = {name: error for name, error in self.errors.items() if name in due_names}
         self.errors |= self._standing.list_notices()
         if actions and (self._announcement_task is None or self._announcement_task.done()):
             self._announcement_task = asyncio.create_task(self._run_actions(actions.items()))
+        await self._run_actions(resubmissions.items())
         for session in self._list_skipped_sessions():
             name = get_action_name(session.id)
             self.errors[name] = f"{name}: {_FAST_CLOCK_MESSAGE}"

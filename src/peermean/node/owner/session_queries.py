@@ -88,6 +88,10 @@ class SessionQueries:
             return decode_encoded_spec(encoded_spec)
         return self._find_version(session_id).engine.owner.get_spec(session_id)
 
+    def has_owner_request(self, session_id: str) -> bool:
+        """See `SubmissionStore.has_owner_request`."""
+        return self._find_version(session_id).engine.owner.has_owner_request(session_id)
+
     def get_submission(self, session_id: str) -> Submission:
         submission = self._find_version(session_id).engine.owner.get_submission(session_id)
         if submission is None:
