@@ -221,7 +221,6 @@ def run_releases(check, options):
             session_ids.append(check.open_session("mean", "protected", "cancelled"))
             check.send_request(0, "POST", f"sessions/{session_ids[-1]}/cancel")
             check.send_request(0, "PUT", f"sessions/{session_ids[1]}/schedule?every=quarter&open_hours=2000")
-            schedules = check.send_request(0, "GET", "schedules").json()
         print(command, check.wait_for_sessions(session_ids), flush=True)
         open_ids += [check.open_session(kind, modes[-1], f"open {kind}") for kind in TOPIC_FIELDS]
         check.withdraw_input(WITHDRAWING_MEMBER, open_ids[-len(TOPIC_FIELDS)], is_first_release)
@@ -230,6 +229,8 @@ def run_releases(check, options):
             open_ids.append(check.open_session("mean", modes[0], "open after the amendment"))
         burst_ids = check.open_period(modes)
         check.open_session("mean", modes[-1], "deadline", closes_at=time.time() + 15)
+        if not is_first_release:  # By now the schedule has announced a session, which has moved `next_run`.
+            schedules = check.send_request(0, "GET", "schedules").json()
         phase = KILL_PHASES[options.seed % len(KILL_PHASES)]
         if options.down:
             check.stop_during_burst(command, burst_ids, phase)
