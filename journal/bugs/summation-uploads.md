@@ -2,7 +2,8 @@
 
 - **Found by** a model that analysed a port of release 0.4.0's test with 74 sessions (K97), in the simulator.
 - **Symptom.** 12 members on 20 Mbit/s close 74 price sessions of 2,000 lanes together. They are `delayed` for over a minute, waiting for shares of the sums and the lane masks. Then all finish and count everyone.
-  It is no permanent stall, and no regression. The port had probably failed because its timeout began 72 s before the close.
+  It is no permanent stall, and no regression from 0.5.0. But a model-made review ran the test of 0.4.0 on that release: its first result took 19 s of an allowed 44, and its last 52 s.
+  So the port's 240 s are less strict for the first result, and an expected failure keeps the 44 s.
 
 | Sessions; uplinks (one seed) | Summation payloads, MB | Close to the last result, in steps of 10 s |
 |---|---|---|
