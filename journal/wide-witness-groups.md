@@ -54,6 +54,7 @@ A holder's record of its writes is not awaited. If it reached only 5 neighbors, 
 `tests/model/test_witness_model.py` searches up to 4 processes of both releases from any copies of their disks, with the production thresholds. It finds a missed vote without any one of four rules. It takes the fencing and the handover as correct.
 On 40 node processes, a cluster of 0.5.0 was upgraded, killed, and started without 8 members. Its open session counted all 40, and a new one the 30 ready members; 2 had lost 4 neighbors or more.
 The model was written together with the code, not before it. `tests/faults/test_joint_starts.py` has the runs. Writing it showed that a holder with an open neighbors' check recorded its writes nowhere, so it now records them in the wide group.
+Rereading the landed change found a second vote: a damaged vote record made only the neighbors' detector abstain, which stores no slots before its check ends. Every group's now does.
 
 ## What remains
 

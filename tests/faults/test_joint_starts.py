@@ -8,6 +8,7 @@ from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
 from peermean.protocol.liveness.witness import COMPLETE_KEY, get_group_suffix, list_witness_groups
 from peermean.store_keys import RESTORED_KEY
 from peermean.testing.checked_network import CheckedNetwork
+from peermean.testing.simulated_node import DAMAGED_VALUE
 from peermean.testing.simulator import Simulation, create_members
 from tests.faults.test_version_handover import create_versions, run_versions, start_version
 from tests.protocol.test_wide_witnesses import request_vote
@@ -93,6 +94,15 @@ def test_old_disk_casts_no_second_vote_beside_two_forgetful_witnesses(simulation
     simulation.heal()
     assert request_vote(simulation, slot_number=1, member=MEMBER).called
     assert not send_vote.called
+
+
+def test_disk_with_a_damaged_vote_from_after_a_reduced_check_abstains(simulation):
+    node = simulation.nodes[MEMBER]
+    restart_member(simulation, node.disk, NEIGHBORS[:3])
+    assert request_vote(simulation, member=MEMBER).called
+    restart_member(simulation, node.disk | {"scratch/00/manifest/prepare-vote": DAMAGED_VALUE}, [])
+    assert not request_vote(simulation, member=MEMBER).called
+    assert request_vote(simulation, slot_number=1, member=MEMBER).called
 
 
 def test_only_descendants_of_a_process_with_a_handover_use_the_reduced_check():

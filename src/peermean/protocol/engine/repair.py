@@ -57,6 +57,7 @@ class StoreRepair:
         self._registry = registry
         self._submissions = submissions
         self._rollback_detector = services.rollback_detector
+        self._vote_witnesses = services.vote_witnesses
 
     @property
     def has_unchecked_inputs(self) -> bool:
@@ -66,7 +67,7 @@ class StoreRepair:
     def start(self) -> None:
         """Call it before any session runs."""
         if lost_ids := self._list_lost_ids(_SCRATCH_PREFIX):
-            self._rollback_detector.mark_joined_slots_lost()
+            self._vote_witnesses.mark_joined_slots_lost()
             for lost_id in lost_ids:
                 self._host.delete_prefix(f"{_SCRATCH_PREFIX}{lost_id.hex()}/")
         for session_id in self._list_lost_ids(_SUBMISSION_PREFIX):

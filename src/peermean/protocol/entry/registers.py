@@ -63,7 +63,7 @@ class Registers:
             key for holder in self.holders.values() for key in host.list_lost_keys(holder.key_prefix)
         ]
         if lost_keys:
-            services.rollback_detector.mark_joined_slots_lost()
+            services.vote_witnesses.mark_joined_slots_lost()
             apply_writes(host, dict.fromkeys(lost_keys))
 
     @property

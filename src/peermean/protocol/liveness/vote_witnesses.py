@@ -125,6 +125,11 @@ class VoteWitnesses:
         if self._has_wide_group and not self.detectors[0].is_checked:
             self.detectors[-1].record_action(None)
 
+    def mark_joined_slots_lost(self) -> None:
+        """A process whose neighbors' check was open has stored its slots only in another group's record."""
+        for detector in self.detectors:
+            detector.mark_joined_slots_lost()
+
     def is_state_lost(self, slot_number: int, is_price_vote: bool = False) -> bool:
         return any(detector.is_state_lost(slot_number, is_price_vote) for detector in self.detectors)
 
