@@ -107,6 +107,7 @@ The engine has [linked chains](amendments.md) in place of the single log of `per
     † The engine's successor is [the ordinary admission](upgrade.md#the-upgrade-to-shards). It consumes the session for 0.4.0, which can neither decode that decision nor pass its slot.
 40. After the old disk check, a node writes its stored input, or its stored withdrawal, at the migrated rank. It finishes that before it begins a manual attempt in the session.
 41. A successor freezes only after the members have migrated, or after a timeout for absent ones, even if it is closed already. † [A barrier among neighbors](upgrade.md#waiting-for-the-migration) detects that.
+    A member that has not upgraded is awaited too, and the timeout ends the wait for one that never does.
 
 ## Options for a holder's rollback
 
@@ -152,7 +153,8 @@ In each, a read and a write share exactly one honest index. All of these searche
 | `linked_model` | 4 sessions in 3 chains: 84,209<br>4 sessions in 2 chains: 15,194 |  |
 | `handover_model` | 4 members, 3 slots: 11,621 | 5 members, 4 slots: 231,545 |
 | `successor_model` | 4 members, 4 slots: 10,556 | 5 members, 5 slots: 204,156 |
-| `migration_model` | 82 |  |
+| `migration_model` | 196 |  |
+| `denial_model` | 31,151 |  |
 
 Each of 84 mutations removes one rule and gives the expected violation. So do 14 exceeded bounds: each quorum one smaller, one cheater more, one rollback more and one failure more.
 

@@ -15,6 +15,7 @@ from peermean.protocol.chain.migration_barrier import (
     MigrationReport,
 )
 from peermean.protocol.core.frames import encode
+from peermean.protocol.sessions.migration import BARRIER_PREFIX
 from peermean.protocol.sessions.outcome import render_result
 from peermean.protocol.snapshot.frames import SnapshotReport
 from peermean.store_keys import RESTORED_KEY
@@ -181,6 +182,35 @@ def test_closed_session_ends_although_a_member_never_upgrades(release):
     upgrade.simulation.run_for(MAX_MIGRATION_SECONDS)
     assert upgrade.wait_for_counted("closed") == SUBMITTERS["closed"] - {SLOW_MEMBER}
     assert upgrade.simulation.now_seconds < MAX_MIGRATION_SECONDS + 15
+
+
+def test_unmigrated_member_is_still_awaited_after_a_restart(release):
+    upgrade = Upgrade(release, absent_members=[SLOW_MEMBER])
+    simulation = upgrade.simulation
+    simulation.run_for(10)
+    for member in simulation.list_live_members():
+        simulation.restart(member)
+    simulation.run_for(4 * MIN_ABSENCE_SECONDS)
+    simulation.restart(SLOW_MEMBER)
+    assert upgrade.wait_for_counted("closed") == SUBMITTERS["closed"]
+
+
+@pytest.mark.parametrize("is_from_version5", [False, True])
+def test_migrated_member_that_is_off_delays_only_for_the_absence_timeout_after_a_restart(
+    release, is_from_version5
+):
+    upgrade = Upgrade(release)
+    simulation = upgrade.simulation
+    simulation.run_for(10)
+    for node in simulation.nodes:
+        simulation.crash(node.index)
+        node.disk |= {key: b"" for key in node.disk if is_from_version5 and key.startswith(BARRIER_PREFIX)}
+    for member in set(MEMBERS) - {SLOW_MEMBER}:
+        simulation.restart(member)
+    started_at_seconds = simulation.now_seconds
+    upgrade.close_sessions("exact")
+    assert upgrade.wait_for_counted("exact") == SUBMITTERS["exact"]
+    assert simulation.now_seconds < started_at_seconds + MIN_ABSENCE_SECONDS + 15
 
 
 def test_member_that_upgrades_after_the_absence_timeout_counts_in_an_immediate_close(release):

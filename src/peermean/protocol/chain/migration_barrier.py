@@ -8,8 +8,9 @@ members are connected. One that reports too small a distance delays the session 
 
 A neighbor that has not reported its migration counts as migrating, whether it is up or down, because only its
 disk has its input. The barrier ends anyway once `MAX_MIGRATION_SECONDS` have passed since the admission, and
-the absence timeout since the close. A member that has missed the announcement, or lost its disk, joins the
-barrier when F + 1 neighbors report it.
+the absence timeout since the close. A neighbor that has reported it to an earlier process is awaited only for
+the absence timeout. A member that has missed the announcement, or lost its disk, joins the barrier when F + 1
+neighbors report it.
 """
 
 import math
@@ -24,7 +25,7 @@ from peermean.protocol.chain.admitted_sessions import AdmittedSessions
 from peermean.protocol.chain.input_migration import InputMigration
 from peermean.protocol.chain.transitions import SessionStage
 from peermean.protocol.components.component import Component, FrameHandlers
-from peermean.protocol.core.frames import BaseFrame
+from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import OUTAGE_SECONDS, PROBE_INTERVAL_SECONDS
 from peermean.protocol.services import Services
@@ -89,7 +90,7 @@ class MigrationBarrier(Component):
         for session_id in counts.keys() - self.distances.keys() - self._passed_ids:
             if counts[session_id] > FAULT_BOUND and session_id in self._registry.unfinished:
                 self.distances[session_id] = 0
-                host.write(BARRIER_PREFIX + session_id.hex(), b"")
+                host.write(BARRIER_PREFIX + session_id.hex(), encode(self.services.neighbors))
         for session_id in list(self.distances):
             self.distances[session_id] = self._compute_distance(session_id)
             if self.distances[session_id] >= MAX_DISTANCE:
@@ -103,6 +104,7 @@ class MigrationBarrier(Component):
         now_seconds = self.services.host.get_monotonic_seconds()
         if (record := self._registry.unfinished.get(session_id)) is None:
             return MAX_DISTANCE
+        unmigrated_neighbors = self._update_unmigrated_neighbors(session_id)
         if self._sessions.find_session(session_id) is None:
             return 0
         if session_id not in self._timeouts:
@@ -121,9 +123,20 @@ class MigrationBarrier(Component):
         for neighbor in self.services.neighbors:
             received_at_seconds, report = self._reports.get(neighbor, (-math.inf, None))
             distance = report.distances.get(session_id, MAX_DISTANCE) if report else 0
-            if now_seconds - received_at_seconds <= absence_seconds or not distance:
+            may_be_migrating = not distance and (neighbor in unmigrated_neighbors or not is_overdue)
+            if now_seconds - received_at_seconds <= absence_seconds or may_be_migrating:
                 distances.append(distance)
         return min(1 + min(distances), MAX_DISTANCE if record.is_closed else MAX_DISTANCE - 1)
+
+    def _update_unmigrated_neighbors(self, session_id: bytes) -> set[int]:
+        host, key = self.services.host, BARRIER_PREFIX + session_id.hex()
+        stored = msgspec.msgpack.decode(value, type=set[int]) if (value := host.read(key)) else set()
+        neighbors = stored.difference(
+            peer for peer, (_, report) in self._reports.items() if report.distances.get(session_id) != 0
+        )
+        if neighbors != stored:
+            host.write(key, encode(sorted(neighbors)))
+        return neighbors
 
     def _publish_report(self) -> None:
         self._reported_at_seconds = self.services.host.get_monotonic_seconds()

@@ -35,6 +35,7 @@ from peermean.statistics.repeats.differencing import summarize_submission
 
 UNSHARED_REQUEST_PREFIX = "unshared-request/"
 BARRIER_PREFIX = "migration-barrier/"
+"""The value lists the neighbors that have not reported their migration. Release 0.5.0 left it empty."""
 _MIGRATED_KEY = "chain-started"
 _SHARDED, _CURRENT = b"2", b"3"
 """The values of `_MIGRATED_KEY` in release 0.5.0 and in this one. Releases 0.3.0 and 0.4.0 wrote 1."""
@@ -90,7 +91,7 @@ def migrate_store(
     if host.read(LOCKS_MIGRATED_KEY) is None:
         _normalize_locks(host, registry, submissions)
     _move_recent_submissions(host)
-    _migrate_to_shards(host, registry, submissions)
+    _migrate_to_shards(host, registry, submissions, roster.neighbors[roster.get_index(identity.name)])
 
 
 def _migrate_to_chain(roster: Roster, identity: Identity, host: Host, registry: Registry) -> None:
@@ -139,10 +140,12 @@ def _move_recent_submissions(host: Host) -> None:
             host.delete_prefix(key)
 
 
-def _migrate_to_shards(host: Host, registry: Registry, submissions: SubmissionStore) -> None:
+def _migrate_to_shards(
+    host: Host, registry: Registry, submissions: SubmissionStore, neighbors: tuple[int, ...]
+) -> None:
     registry.index_finished_periods()
     for session_id, record in registry.unfinished.items():
-        host.write(BARRIER_PREFIX + session_id.hex(), b"")
+        host.write(BARRIER_PREFIX + session_id.hex(), encode(neighbors))
         if record.has_input or submissions.is_withdrawn(record):
             host.write(UNSHARED_REQUEST_PREFIX + session_id.hex(), b"")
     for key in host.list_keys(SCRATCH_PREFIX):
