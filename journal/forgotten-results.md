@@ -53,5 +53,5 @@ On 9 node processes, an intact node started 15 s after the 8 restored ones were 
 - A replaced disk that has heard from under 5 neighbors downloads each outcome from 3.
 - A cheater can void the confirmations every 10 s without being named. That matters only if the members are never all up together.
   A second reader (model-made) judged it no worse for safety, and slightly worse for progress: the cheater could always withhold its signature, but was then named and expelled. Now the honest members that are off are named instead.
-- A light member [needs 3 gateways](bugs/light-forgotten-result.md). `session fetch-earlier` [asks for a refusal](bugs/fetched-forgotten-result.md). An unmarked copy of a disk from before the gap takes the first result from one neighbor, until a witness exposes it.
+- A light member [needs 3 gateways](bugs/light-forgotten-result.md). `session fetch-earlier` [asks for a refusal](bugs/fetched-forgotten-result.md). An unmarked copy of a disk from before the gap [can still be shown a whole forgotten slot](bugs/file-copy-takes-forgotten-result.md).
 - A member that loses its disk again can forget a result that only it had.

@@ -133,11 +133,12 @@ def test_evidence_that_one_member_gets_after_its_confirmation_is_adopted_in_a_ne
     assert collect_answers(network, session_id, HONEST_MEMBERS) == {("done", None)}
 
 
-def test_empty_disk_does_not_finish_a_forgotten_slot_with_its_replayed_certificate():
-    """The forgotten slot has cancelled the session, so the certificate needs no sum."""
+def replay_forgotten_cancellation(is_file_copy):
+    """Return the honest members' answers. The certificate of a cancellation needs no sum."""
     network = Network(len(MEMBERS))
     network.submit_inputs(session_id := network.announce_session("first"))
     backups = create_backups(network, MEMBERS)
+    target_disk = dict(network.nodes[TARGET].disk) if is_file_copy else {}
     network.run_on_member(0, lambda: network.get_member(0).get_owner(session_id).cancel_session(session_id))
     network.wait_until_ended(session_id, MEMBERS)
     network.run_for(3)
@@ -148,7 +149,7 @@ def test_empty_disk_does_not_finish_a_forgotten_slot_with_its_replayed_certifica
     for member in MEMBERS:
         network.crash(member)
     restart_on_disk(network, CHEATER, cheater_disk)
-    restart_on_disk(network, TARGET, {})
+    restart_on_disk(network, TARGET, target_disk)
     network.run_for(30)
     (run,) = get_chain(network, TARGET).find_slot(bytes.fromhex(session_id)).runs
     network.run_on_member(TARGET, lambda: run.dispatch(CHEATER, ResultAnnouncement(CHEATER, certificate)))
@@ -156,7 +157,11 @@ def test_empty_disk_does_not_finish_a_forgotten_slot_with_its_replayed_certifica
     for member in set(HONEST_MEMBERS) - {TARGET}:
         network.restart(member)
     network.run_for(60)
-    assert collect_answers(network, session_id, HONEST_MEMBERS) == {("refused", LOST_SESSION_REASON)}
+    return collect_answers(network, session_id, HONEST_MEMBERS)
+
+
+def test_empty_disk_does_not_finish_a_forgotten_slot_with_its_replayed_certificate():
+    assert replay_forgotten_cancellation(is_file_copy=False) == {("refused", LOST_SESSION_REASON)}
 
 
 def test_false_requests_for_new_rounds_leave_slots_for_an_amendment():
@@ -217,3 +222,22 @@ def test_expelled_member_and_two_cheaters_give_no_member_a_second_answer(is_expe
     network.run_for(90)
     expected_answer = ("refused", LOST_SESSION_REASON) if is_expelled_first else ("done", None)
     assert collect_answers(network, session_id, members) == {expected_answer}
+
+
+def test_member_on_a_file_copy_from_before_the_gap_gets_the_answer_of_the_others():
+    network = Network(len(MEMBERS))
+    network.submit_inputs(session_id := network.announce_session("first"))
+    backups, file_copy = create_backups(network, MEMBERS), dict(network.nodes[TARGET].disk)
+    network.finish_session(session_id)
+    reply = OutcomeReply(bytes.fromhex(session_id), get_outcome(network, CHEATER, session_id))
+    restore_backups(network, backups)
+    network.run_for(60)
+    for member in MEMBERS:
+        network.crash(member)
+    restart_on_disk(network, TARGET, file_copy)
+    network.run_for(1)
+    send_from_cheater(network, reply)
+    for member in set(HONEST_MEMBERS) - {TARGET}:
+        network.restart(member)
+    network.run_for(60)
+    assert collect_answers(network, session_id, HONEST_MEMBERS) == {("refused", LOST_SESSION_REASON)}

@@ -8,6 +8,7 @@ from tests.faults.test_forgotten_results import (
     MEMBERS,
     finish_and_restore,
     get_outcome,
+    replay_forgotten_cancellation,
     restart_on_disk,
 )
 from tests.open_bugs.support import parametrize_trigger
@@ -41,3 +42,8 @@ def test_session_with_a_withheld_result_certificate_is_not_refused(is_manifest_k
         network.restart(member)
     network.run_for(60)
     assert ("refused", LOST_SESSION_REASON) not in collect_answers(network, session_id, MEMBERS)
+
+
+@parametrize_trigger("is_file_copy", False, True, "an unmarked copy follows a replayed slot before its check")
+def test_member_on_an_old_disk_does_not_finish_a_forgotten_slot(is_file_copy):
+    assert len(replay_forgotten_cancellation(is_file_copy)) == 1

@@ -9,7 +9,8 @@ The chain therefore divides the confirmations into rounds (journal/forgotten-res
    does not count, because the confirmation does not await it. An expulsion therefore voids all signatures.
 3. Failing that, it requests a new round, which voids all confirmations. The chain decides either that round
    or the gap's confirmation first. A request needs no evidence, because a cheater can also refuse to confirm.
-4. A replaced disk may have signed, and forgotten the gap. So it follows rule 2 until it has caught up.
+4. A replaced disk may have signed, and forgotten the gap. So it follows rule 2 until it has caught up,
+   as does any disk before its check.
    A decision that it has fetched until then may be a skipped one, which ends no session by itself.
 5. A confirmation lists the sessions that had an outcome by then. The chain never ends those, and one peer can
    supply the outcome. A second restore of the same backups can fetch that confirmation without the outcomes.
@@ -79,7 +80,7 @@ class GapReopening(Component):
         """Call it with each decision that moves the head. `is_stored` tells that it is from the disk."""
         if _get_round_slot_number(gap) != _get_round_slot_number(self._gap):
             is_unconfirmed = _get_round_slot_number(gap) is not None
-            self.is_accepting = is_unconfirmed and not is_stored and self._is_disk_current()
+            self.is_accepting = is_unconfirmed and not is_stored and self._is_disk_confirmed()
             self.is_requested = self.is_round_durable = False
             self._round_started_at_seconds = self.services.host.get_monotonic_seconds()
             self.services.host.call_when_durable(partial(self._handle_durable_round, gap))
@@ -92,7 +93,7 @@ class GapReopening(Component):
         gap, session_id = self._gap, outcome.progress.session_id
         slot_number = find_slot_number(self.services.roster, outcome.certificate.consensus_id)
         if gap is None or slot_number is None or not gap.is_skipped(slot_number):
-            if self.check_disk():
+            if self.check_disk() and self._is_disk_confirmed():
                 return True
         elif slot_number >= gap.first_skipped_number and self.accept_evidence(session_id, store_outcome):
             return True
@@ -146,6 +147,10 @@ class GapReopening(Component):
 
     def _is_disk_current(self) -> bool:
         return self._has_caught_up or not self.services.rollback_detector.is_disk_replaced
+
+    def _is_disk_confirmed(self) -> bool:
+        """An unmarked copy of a disk is known to be replaced only after the witnesses' check."""
+        return self._has_caught_up or (self._is_disk_current() and self.services.rollback_detector.is_ready)
 
     def _handle_durable_round(self, gap: Gap | None) -> None:
         if _get_round_slot_number(gap) != _get_round_slot_number(self._gap):
