@@ -111,3 +111,8 @@ A session cost 477 ms per node, so the series needs 62% of the cores before the 
 - **A lone entry is bound by its 128 holders' signature checks, frames and commits,** and gained a tenth. That sets the rate of a series. Halving it needs fewer holders per entry or an aggregate certificate, which changes the safety argument.
 - **After the close, a node waits for a core twice as long as it runs.** It needs about 185 ms, which alone is 0.7 s at 4 nodes per core. [Both rounds of votes remain](speed-vote-sums.md), and so does the number of hops.
 - **The slowest machines set the p99.** The median is 1.3 s and the p99 1.9 s, and nothing can take over a slow node's own verification and storing.
+
+## Question 4: what do the later fixes cost at 1,000 nodes?
+
+The wide witness groups, the pacing's new condition and the repeated entries ran only on small alliances. A wide group has its full size only from about 200 members on, and every node checks its disk with it at the start.
+Earlier fixes had regressions that showed only at 1,000 nodes. So the burst runs once before and once after them, on the same 32 machines.
