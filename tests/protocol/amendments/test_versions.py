@@ -284,3 +284,20 @@ def test_expelled_organizer_adds_nothing_to_a_retired_chain(announcement_count):
     assert not engine.lifecycle.registry.list_records()
     engines = [network.get_member(member).engines[0] for member in network.list_active_members()]
     assert all(item.is_retired and not item.lifecycle.registry.list_records() for item in engines)
+
+
+def test_session_that_a_returning_member_takes_from_an_expelled_organizer_is_refused():
+    network, organizer, member = Network(), 1, 11
+    others = [item for item in MEMBERS if item not in (organizer, member)]
+    network.partition([organizer, member], others)
+    network.propose_changes(expelled=[network.get_name(organizer)])
+    network.wait_for_version(2, others)
+    network.run_for(30)
+    assert all(network.get_member(item).engines[0].is_retired for item in others)
+    network.start_announcement("1", organizer)
+    network.run_for(10)
+    (record,) = network.get_member(member).engines[0].lifecycle.registry.list_records()
+    network.heal()
+    network.run_for(60)
+    assert network.find_status(member, record.session_id.hex()).status == "refused"
+    assert all(network.get_member(item).engines[0].is_retired for item in [*others, member])

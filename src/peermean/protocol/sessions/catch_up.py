@@ -285,16 +285,19 @@ class CatchUp:
         self._host.send_frame(peer, encode(close))
 
     def _is_barred(self, organizer: int) -> bool:
-        """Return whether the chain has retired, and only cheaters may have the expelled organizer's sessions.
+        """Return whether the chain has retired, and only expelled members have the organizer's sessions.
 
+        A member that returns can take one before it learns of the expulsion, and only a slot ends it there.
         After a gap, a single member may return with a session that the others have forgotten.
         """
-        lineage, version, name = self._lineage, self._roster.version, self._roster.members[organizer].name
+        lineage, version = self._lineage, self._roster.version
+        if not lineage.is_retired(version) or lineage.chains[version].has_gap:
+            return False
+        names = {item.name for item in lineage.latest.members + lineage.latest.draft.suspended}
+        sources = self._list_peers_ahead(organizer)
         return (
-            lineage.is_retired(version)
-            and not lineage.chains[version].has_gap
-            and all(item.name != name for item in lineage.latest.members + lineage.latest.draft.suspended)
-            and len(self._list_peers_ahead(organizer)) <= FAULT_BOUND
+            names.isdisjoint(self._roster.members[member].name for member in (organizer, *sources))
+            and len(sources) <= FAULT_BOUND
             and not (self._lacks_consumed_sequence(organizer) or self._chain.list_missing_sessions())
         )
 
