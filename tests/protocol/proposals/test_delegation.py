@@ -3,10 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from peermean.errors import ConflictError
 from peermean.membership.changes import RosterChanges
 from peermean.membership.identity import Identity
 from peermean.membership.proposals import Authority, create_proposal, sign_proposal
 from peermean.protocol.proposals.frames import Verdict
+from peermean.protocol.proposals.storage import VETO_HISTORY_PREFIX
 from peermean.testing.proposal_network import ProposalNetwork
 
 BOARD = [f"member-000{index}" for index in (1, 2, 3)]
@@ -280,3 +282,62 @@ def test_board_alone_passes_no_addition_beyond_its_allowance():
     network.give_verdicts(proposal_id, [3], Verdict.VETO)
     network.simulation.run_for(3)
     assert [tally.is_withdrawn for tally in component.tallies.values()] == [True, True]
+
+
+@pytest.mark.parametrize("is_used_up_first", [False, True])
+def test_restored_proposer_does_not_repeat_its_withdrawn_proposal(is_used_up_first):
+    """With `is_used_up_first`, it proposes the variant before its withdrawal has reached it."""
+    network = ProposalNetwork(10, board=["member-0001"])
+    simulation, (first, second) = network.simulation, map(Identity.generate, "ab")
+    network.give_verdicts(
+        proposal_id := network.propose_changes(3, added=[second.describe_light_member()]), [4]
+    )
+    old_disk = dict(simulation.nodes[3].disk)
+    network.give_verdicts(proposal_id, [3], Verdict.VETO)
+    simulation.run_for(3)
+    simulation.crash(3)
+    simulation.nodes[3].disk = old_disk
+    if is_used_up_first:
+        simulation.partition([3], network.members)
+    simulation.restart(3)
+    simulation.run_for(10)
+    others = [member for member in network.members if member != 3]
+    network.give_verdicts(network.propose_changes(4, added=[first.describe_light_member()]), others)
+    network.install_amendment(network.wait_for_amendment(others))
+    simulation.run_for(10)
+    simulation.heal()
+    simulation.run_for(20)
+    tallies = network.get_component(0).tallies.values()
+    assert [tally.is_withdrawn for tally in tallies] == [True] * (1 + is_used_up_first)
+
+
+def test_proposer_cannot_withdraw_the_variant_of_a_proposal_that_a_quorum_has_approved():
+    """The proposal itself applies as soon as the members renew the board's allowance."""
+    network = ProposalNetwork(10, board=["member-0001"])
+    for name in "ab":
+        network.give_verdicts(
+            network.propose_changes(3, added=[Identity.generate(name).describe_light_member()]), [1]
+        )
+    advance_clocks(network, 48)
+    network.install_amendment(network.wait_for_amendment())
+    network.simulation.run_for(10)
+    component = network.get_component(3)
+    approved, variant = sorted(component.tallies.values(), key=lambda tally: tally.certificate is None)
+    assert approved.certificate
+    assert not variant.certificate
+    with pytest.raises(ConflictError, match="a quorum has approved it"):
+        component.give_verdict(variant, Verdict.VETO)
+
+
+def test_board_cannot_repeat_a_change_that_was_vetoed_before_the_history_was_kept(network):
+    veto_suspension(network)
+    network.simulation.run_for(3)
+    for member, node in enumerate(network.simulation.nodes):
+        network.simulation.crash(member)
+        node.disk = {
+            key: value for key, value in node.disk.items() if not key.startswith(VETO_HISTORY_PREFIX)
+        }
+        network.simulation.restart(member)
+    network.give_verdicts(proposal_id := network.propose_changes(2, suspended=["member-0009"]), [1])
+    advance_clocks(network, 48)
+    assert list_approvers(network, proposal_id) == [1, 2]

@@ -142,9 +142,12 @@ class ProposalService:
             for item in roster.draft.get_extension().applied_proposals:
                 if item.proposal_id.hex().startswith(id_prefix):
                     return ProposalInfo(item.proposal_id.hex()[:PROPOSAL_ID_LENGTH], "applied", item.version)
-        for proposal_id, tally in get_proposal_component(self._engines).tallies.items():
+        component = get_proposal_component(self._engines)
+        for proposal_id, tally in component.tallies.items():
             if proposal_id.hex().startswith(id_prefix):
                 return tally
+        if variant_id := component.find_applied_variant_id(id_prefix):
+            return self._get_proposal(variant_id.hex())
         raise NotFoundError(
             f"proposal {id_prefix} has not arrived, has expired, or is void because a later roster version "
             "changed the same member or setting"

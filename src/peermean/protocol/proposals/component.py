@@ -55,7 +55,7 @@ class ProposalComponent(Component):
         self._pool.veto_history.load_vetoes()
         for proposal in list(self._pool.storage.list_proposals()):
             if self._pool.is_void(proposal):
-                self._pool.remove_proposal(proposal.proposal_id)
+                self._pool.remove_proposal(proposal)
             elif self._pool.is_current(proposal):
                 self._resume_proposal(proposal)
         for peer in self.services.neighbors:
@@ -72,7 +72,7 @@ class ProposalComponent(Component):
         for tally in list(self.tallies.values()):
             tally.set_roster(roster)
             if self._pool.is_void(tally.proposal) or self._pool.is_stale_rotation(tally.proposal):
-                self._pool.remove_proposal(tally.proposal_id)
+                self._pool.remove_proposal(tally.proposal)
         for peer in self.services.neighbors:
             self._pool.gossip.request_sync(peer)
 
@@ -119,21 +119,22 @@ class ProposalComponent(Component):
     def give_verdict(self, tally: Tally, verdict: Verdict) -> None:
         """Sign the owner's approval or veto. An approval is final, except that a proposer can withdraw."""
         if verdict is Verdict.VETO:
-            if tally.certificate is not None:
+            if any(item.certificate for item in self._list_variants(tally)):
                 raise ConflictError("cannot veto the proposal: a quorum has approved it")
         elif tally.is_withdrawn:
             raise ConflictError("cannot approve the proposal: its proposer has withdrawn it")
         elif (reason := tally.review_proposal()[1]) and not tally.needs_quorum():
             raise ConflictError(f"cannot approve the proposal: {reason}")
-        for item in filter(None, (tally, self.find_variant(tally))):
-            self._pool.storage.write_own_verdict(item, verdict)
-            self._sign_opinion(item, verdict)
-            self._advance_tally(item)
+        self._sign_verdict(tally, verdict)
 
     def find_variant(self, tally: Tally) -> Tally | None:
         """Return the tally of `tally.variant`. An operator's verdict on either one applies to both."""
         is_rotation = tally.proposal.authority is Authority.OWN_KEY
         return None if is_rotation else self.tallies.get(tally.variant.proposal_id)
+
+    def find_applied_variant_id(self, id_prefix: str) -> bytes | None:
+        """Return the ID of the variant that a version has applied in place of the proposal `id_prefix`."""
+        return self._pool.storage.find_applied_variant_id(id_prefix)
 
     def handle_round(self) -> None:
         if self._is_stopped:
@@ -142,7 +143,7 @@ class ProposalComponent(Component):
         now_seconds, can_review = self.services.host.get_unix_seconds(), True
         for tally in sorted(self.tallies.values(), key=self._get_review_priority, reverse=True):
             if now_seconds >= tally.proposal.expires_at:
-                self._pool.remove_proposal(tally.proposal_id)
+                self._pool.remove_proposal(tally.proposal)
             elif self._get_review_priority(tally) and (tally.is_reviewed or can_review):
                 can_review &= tally.is_reviewed  # A review takes time in proportion to the roster.
                 applies = tally.review_proposal()[1] is None
@@ -171,10 +172,21 @@ class ProposalComponent(Component):
         if tally.proposal.is_signed(self.roster):
             self.tallies[tally.proposal_id] = tally
             self._pool.veto_history.apply_vetoes(tally)
+            for name in tally.list_names(Verdict.VETO) - tally.earlier_vetoers:  # Release 0.5.0 stored these.
+                self._pool.veto_history.add_veto(tally, name, self.tallies.values())
             self._restore_own_opinion(tally)
             self._advance_tally(tally)
         elif tally.veto_period_started_at is not None:  # It is not listed until its proposer signs it again.
             self._pool.storage.write_veto_period_start(tally, None)
+
+    def _list_variants(self, tally: Tally) -> list[Tally]:
+        return [item for item in (tally, self.find_variant(tally)) if item]
+
+    def _sign_verdict(self, tally: Tally, verdict: Verdict) -> None:
+        for item in self._list_variants(tally):
+            self._pool.storage.write_own_verdict(item, verdict)
+            self._sign_opinion(item, verdict)
+            self._advance_tally(item)
 
     def _may_propose_variant(self, tally: Tally) -> bool:
         return (
@@ -195,6 +207,13 @@ class ProposalComponent(Component):
             self._pool.storage.write_own_verdict(tally, variant.own_verdict)
         if tally.own_verdict is not None:
             self._sign_opinion(tally, tally.own_verdict)
+        self._restore_withdrawal(tally)
+
+    def _restore_withdrawal(self, tally: Tally) -> None:
+        """A restored disk can lack the owner's withdrawal, and would repeat the proposal for a quorum."""
+        is_own = tally.proposal.proposer == self.services.identity.name
+        if is_own and tally.is_withdrawn and tally.own_verdict is not Verdict.VETO:
+            self._sign_verdict(tally, Verdict.VETO)
 
     def _handle_inventory(self, peer: int, inventory: ProposalInventory) -> None:
         if self._accepts_frames(peer):
@@ -212,6 +231,7 @@ class ProposalComponent(Component):
             if tally := self.tallies.get(update.proposal_id):
                 if not is_known:
                     self._restore_own_opinion(tally)
+                self._restore_withdrawal(tally)
                 self._advance_tally(tally)
 
     def _accepts_frames(self, peer: int) -> bool:

@@ -86,9 +86,14 @@ class ProposalPool:
         self.gossip.add_news(tally, PROPOSAL, sender)
         return tally
 
-    def remove_proposal(self, proposal_id: bytes) -> None:
-        self.tallies.pop(proposal_id, None)
-        self.storage.delete_proposal(proposal_id)
+    def remove_proposal(self, proposal: Proposal) -> None:
+        self.tallies.pop(proposal.proposal_id, None)
+        self.storage.delete_proposal(proposal.proposal_id)
+        variant_id = Tally(self.roster, proposal).variant.proposal_id
+        if any(
+            item.proposal_id == variant_id for item in self.roster.draft.get_extension().applied_proposals
+        ):
+            self.storage.write_applied_variant_id(proposal.proposal_id, variant_id)
 
     def add_opinion(self, tally: Tally, index: int, opinion: Opinion, sender: int) -> None:
         tally.opinions[opinion.verdict][index] = opinion

@@ -19,6 +19,7 @@ _DETAIL_PREFIX = f"{LOCK_PREFIX}proposal-detail/"
 PROPOSAL_KEY_PREFIXES = _PROPOSAL_PREFIX, _DETAIL_PREFIX
 """These keys must stay in the store's log, so that an unreadable archive fails no frame's handler."""
 VETO_HISTORY_PREFIX = f"{_DETAIL_PREFIX}vetoes/"
+_APPLIED_VARIANT_PREFIX = f"{_DETAIL_PREFIX}applied-variant/"
 _VETO_PERIOD_NAME = "veto-period-start"
 
 
@@ -52,6 +53,13 @@ class ProposalStorage:
     def delete_proposal(self, proposal_id: bytes) -> None:
         self._host.delete_prefix(_PROPOSAL_PREFIX + proposal_id.hex())
         self._host.delete_prefix(_get_key(proposal_id, ""))
+
+    def write_applied_variant_id(self, proposal_id: bytes, variant_id: bytes) -> None:
+        self._host.write(_APPLIED_VARIANT_PREFIX + proposal_id.hex(), variant_id)
+
+    def find_applied_variant_id(self, id_prefix: str) -> bytes | None:
+        keys = self._host.list_recent_keys(_APPLIED_VARIANT_PREFIX + id_prefix)
+        return self._host.read(keys[0]) if keys else None
 
     def load_tally(self, roster: Roster, proposal: Proposal) -> Tally:
         """Return the tally with the stored opinions of the members that `roster` lists with the same key."""
