@@ -83,6 +83,20 @@ def test_two_gateways_cannot_hide_a_session(answer_count):
         assert asyncio.run(lister.list_sessions(SessionListQuery())).sessions == SESSIONS
 
 
+@pytest.mark.parametrize("latest_version", [1, 3])
+@pytest.mark.parametrize("has_older", [False, True])
+def test_two_gateways_hide_no_session_with_a_false_first_version(latest_version, has_older):
+    lister = create_lister(
+        pages := [ListedPage([], has_older, {}, 999)] * 2 + [ListedPage(SESSIONS, False)] * 2
+    )
+    process = lister._process
+    process.gateways.query_gateway = AsyncMock(side_effect=lambda page, *_: page)
+    process.rosters.latest.version = latest_version
+    process.rosters.list_earlier_gateways = AsyncMock(return_value=pages)
+    with pytest.raises(UnavailableError, match="they differ"):
+        asyncio.run(lister.list_sessions(SessionListQuery()))
+
+
 @pytest.mark.parametrize("false_age_seconds", [0, 1e9])
 def test_two_gateways_cannot_forge_the_age_of_a_session(false_age_seconds):
     ages = [false_age_seconds] * 2 + [100, 101, 102]

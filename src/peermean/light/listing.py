@@ -75,15 +75,15 @@ class SessionLister:
         `is_optional`, the page omits them if too few of these answer.
         """
         rosters = self._process.rosters
-        merged = await self._poll_group(rosters.list_gateways(), query)
         version = rosters.latest.version
-        while (version := min(version, merged.first_version) - 1) and not (
+        merged = await self._poll_group(rosters.list_gateways(), version, query)
+        while (version := merged.first_version - 1) and not (
             merged.has_older or query.id_prefix in merged.age_seconds
         ):
             try:
                 if len(gateways := await rosters.list_earlier_gateways(version)) <= FAULT_BOUND:
                     break
-                earlier = await self._poll_group(gateways, query)
+                earlier = await self._poll_group(gateways, version, query)
             except UnavailableError:
                 if is_optional:
                     break
@@ -100,13 +100,17 @@ class SessionLister:
         """Return the gateways that have listed the session, or else the current ones."""
         return self._sources.get(session_id.hex()) or self._process.rosters.list_gateways()
 
-    async def _poll_group(self, gateways: list[Member], query: SessionListQuery) -> ListedPage:
-        """At most `FAULT_BOUND` of one version's gateways cheat, so each version's are merged separately."""
+    async def _poll_group(self, gateways: list[Member], version: int, query: SessionListQuery) -> ListedPage:
+        """At most `FAULT_BOUND` of one version's gateways cheat, so each version's are merged separately.
+
+        They were members in `version`, so a later `first_version` excuses no missing session of it.
+        """
         fetches = [partial(self._fetch_sessions, item, query) for item in gateways]
         pages = await poll_sources(fetches, list_claims, awaits_all=True)
         if len(pages) <= FAULT_BOUND:
             self._process.rosters.check_not_refused()
             raise UnavailableError(f"only {len(pages)} gateways have listed their sessions; retry")
+        pages = [replace(page, first_version=min(page.first_version, version)) for page in pages]
         merged, now_seconds = merge_pages(pages), time.time()
         for session_id, age_seconds in merged.age_seconds.items():
             self.announcement_times.setdefault(session_id, now_seconds - age_seconds)
@@ -163,7 +167,11 @@ def merge_pages(pages: Sequence[ListedPage]) -> ListedPage:
     agreed = [items for items in claims.values() if len(items) > FAULT_BOUND]
     first_version = sorted(page.first_version for page in pages)[: 2 * FAULT_BOUND + 1][-1]
     disputed = (item for items in claims.values() if len(items) <= FAULT_BOUND for _, item in items.values())
-    if len(pages) <= 2 * FAULT_BOUND and any(item.roster_version >= first_version for item in disputed):
+    older_count = sum(page.has_older for page in pages)
+    if len(pages) <= 2 * FAULT_BOUND and any(
+        older_count or item.roster_version >= first_version  # With older ones, no earlier gateway is asked.
+        for item in disputed
+    ):
         raise UnavailableError(
             f"only {len(pages)} gateways have listed their sessions, and they differ; retry"
         )
@@ -173,7 +181,6 @@ def merge_pages(pages: Sequence[ListedPage]) -> ListedPage:
         session.id: sorted(pages[index].age_seconds.get(session.id, 0.0) for index in items)[-1 - FAULT_BOUND]
         for session, items in zip(sessions, agreed, strict=True)
     }
-    older_count = sum(page.has_older for page in pages)
     return ListedPage(
         sessions, older_count > (FAULT_BOUND if len(pages) > 2 * FAULT_BOUND else 0), ages, first_version
     )
