@@ -6,3 +6,4 @@
 - **Failed attempt.** Waiting for all 8 gateways helps only while 3 of them are old.
 - **Cost.** One more poll, and one loaded roster, per generation of gateways. A session is out of reach once fewer than 3 gateways of its time are members.
 - **Tests.** `test_gateways_of_earlier_versions_list_the_sessions_that_new_nodes_lack`, `test_light_members_withdraw_and_read_the_result_after_the_alliance_has_tripled`. The finder's script passes.
+  The second test at first passed without the fix, since the random graph often leaves 3 old gateways. One of its members now has only new ones, and it fails without the fix.

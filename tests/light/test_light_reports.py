@@ -11,6 +11,7 @@ import pytest
 from peermean.api.config import load_config
 from peermean.client import Client
 from peermean.errors import ConflictError
+from peermean.light.rosters import LightRosters
 from tests.alliance.support import create_file, run_alliance
 from tests.alliance.test_live_changes import kill_nodes
 from tests.alliance.test_periods_across_versions import create_node, run_new_nodes
@@ -107,7 +108,8 @@ def test_period_of_a_session_that_a_joint_restore_has_lost_takes_an_input(tmp_pa
         assert not finish_session(clients, session_id).excluded
 
 
-def test_light_members_withdraw_and_read_the_result_after_the_alliance_has_tripled(tmp_path):
+def test_light_members_withdraw_and_read_the_result_after_the_alliance_has_tripled(tmp_path, monkeypatch):
+    """The graph is random, and often leaves a member 3 old gateways. Member `a` is given only new ones."""
     with run_alliance(tmp_path / "cluster", node_count=9) as alliance, contextlib.ExitStack() as resources:
         files = [join_light_member(alliance.cluster, tmp_path / name, name) for name in ("a", "b", "c")]
         clients = [resources.enter_context(Client.from_config(item)) for item in files]
@@ -118,6 +120,13 @@ def test_light_members_withdraw_and_read_the_result_after_the_alliance_has_tripl
         resources.enter_context(
             run_new_nodes(alliance.assemble_amendment(added=requests), nodes, alliance.nodes)
         )
+        list_gateways = LightRosters.list_gateways
+
+        def list_new_gateways(rosters):
+            new_members = [item for item in rosters.latest.members if item.name.startswith("new-")]
+            return (rosters._name == "a" and new_members[:8]) or list_gateways(rosters)
+
+        monkeypatch.setattr(LightRosters, "list_gateways", list_new_gateways)
         for client in clients:
             assert [item.id for item in client.list_sessions()] == [session_id]
             assert not client.withdraw_input(session_id).has_input

@@ -73,7 +73,7 @@ def test_stored_request_to_a_finished_session_is_undone(cluster, client, monkeyp
         close_during_submission(cluster, patch, ended_id)
         patch.setattr(engine, "_check_unfinished", lambda record: None)
         patch.setattr("peermean.protocol.chain.inputs.INPUT_CALL_SECONDS", 3)
-        patch.setattr(InputRequests, "_conclude_request", lambda _, key, record: {}[key])
+        patch.setattr(InputRequests, "_conclude_request", lambda _, key, record, **options: {}[key])
         with pytest.raises(KeyError):
             client.submit_files({ended_id: create_file(440), open_id: create_file(550)})
     assert client.withdraw_input(open_id).input_state == "none"

@@ -38,8 +38,9 @@ class Session:
 
 
 class YearRun:
-    def __init__(self, day_count, seed, interval_days=1):
-        self.interval_days = interval_days
+    def __init__(self, day_count, seed, interval_days=1, requires_quorums=False):
+        """With `requires_quorums`, a session without write quorums gets no request, check or close."""
+        self.interval_days, self.requires_quorums = interval_days, requires_quorums
         self.random, self.network = random.Random(seed), Network(MEMBER_COUNT, seed)
         self.day_count, self.sessions, self.light_names = day_count, {}, []
         self.active_members = list(range(MEMBER_COUNT))
@@ -59,7 +60,7 @@ class YearRun:
         for session_id, session in self.list_open_sessions():
             members = sorted(set(session.members).intersection(network.list_active_members()))
             is_new = not session.rows
-            if self.has_write_quorums(session_id):
+            if not self.is_skipped(session_id):
                 self.send_requests(session_id, self.random.sample(members, 9 if is_new else 1))
         self.check_input_states()
         for member in self.office_members:
@@ -67,6 +68,9 @@ class YearRun:
         self.advance_clocks(12)
         self.finish_sessions(day)
         self.advance_clocks(12)
+
+    def is_skipped(self, session_id):
+        return self.requires_quorums and not self.has_write_quorums(session_id)
 
     def has_write_quorums(self, session_id):
         """Absences, departures and replaced keys can together leave a shard of the session below that."""
@@ -85,7 +89,7 @@ class YearRun:
         for session_id, session in self.list_open_sessions():
             members = set(session.members).intersection(network.list_active_members())
             expected = {member: "committed" if member in session.rows else "none" for member in members}
-            if self.has_write_quorums(session_id):
+            if not self.is_skipped(session_id):
                 network.run_until(partial(self.has_input_states, session_id, expected))
 
     def has_input_states(self, session_id, states):
@@ -189,7 +193,7 @@ class YearRun:
     def finish_sessions(self, day):
         network = self.network
         for session_id, session in self.list_open_sessions():
-            if session.closing_day > day or not self.has_write_quorums(session_id):
+            if session.closing_day > day or self.is_skipped(session_id):
                 continue
             members = sorted(set(session.members).intersection(network.list_active_members()))
             network.close_session(session_id, session.organizer)
@@ -241,7 +245,7 @@ def test_two_weeks_keep_every_promise():
 
 
 if __name__ == "__main__":
-    year_run = YearRun(*map(int, sys.argv[1:]))
+    year_run = YearRun(*map(int, sys.argv[1:]), requires_quorums=True)
     for day_index in range(year_run.day_count):
         started_at_seconds = time.process_time()
         year_run.run_day(day_index)
