@@ -36,5 +36,5 @@ Random runs over 140 versions lost no input. The faults appeared only once membe
 | Fault | What a fix needs |
 |---|---|
 | Start time and memory grow with the versions (K90) | [Most of it](roster-growth.md#a-year-of-versions) derives each roster. The watcher, the lineage and the node's session lookups all hold every version, so lazy engines alone gain little. Not attempted |
-| A member that changes between light and full cannot change its earlier inputs (TC4) | Three designs were compared by reading the code, and none was built. Keeping the old key valid for earlier sessions undoes [the refusal of replaced keys](bugs/replaced-key-connects.md). The new key in the old directory needs two TLS certificates under one subject, and a manual step. A light engine inside the node, over its own links, needs no step, but a second route for each owner's request; a demoted member needs the reverse |
+| A member that changes between light and full cannot change its earlier inputs (TC4) | Of three designs, the second is now [built for a member that becomes full](bugs/promoted-light-member.md). Keeping the old key valid for earlier sessions undoes [the refusal of replaced keys](bugs/replaced-key-connects.md). The new key in the old directory needs two TLS certificates under one subject, and a manual step. A light engine inside the node, over its own links, needs no step, but a second route for each owner's request; a demoted member needs the reverse |
 | A deferral needs a quorum that is in both versions (K61) | A removed member cannot see the later chain, so the agenda would have to carry its certificates. That changes a safety rule, and `linked_model`. Not attempted |

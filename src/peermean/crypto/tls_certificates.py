@@ -23,9 +23,9 @@ def compute_subject_name(public_key: bytes) -> str:
     return "key-" + compute_digest("certificate subject", public_key)[:20].hex()
 
 
-def encode_certificate_body(public_key: bytes) -> bytes:
+def encode_certificate_body(public_key: bytes, subject_prefix: str = "") -> bytes:
     """Return the DER TBSCertificate that the owner of `public_key` signs."""
-    common_name = _encode_der(_UTF8_STRING, compute_subject_name(public_key).encode())
+    common_name = _encode_der(_UTF8_STRING, (subject_prefix + compute_subject_name(public_key)).encode())
     name = _encode_der(
         _SEQUENCE, _encode_der(_SET, _encode_der(_SEQUENCE, _COMMON_NAME_IDENTIFIER, common_name))
     )
@@ -41,9 +41,9 @@ def encode_certificate_body(public_key: bytes) -> bytes:
     )
 
 
-def encode_certificate(public_key: bytes, signature: bytes) -> bytes:
+def encode_certificate(public_key: bytes, signature: bytes, subject_prefix: str = "") -> bytes:
     """Return the DER certificate, given the `signature` of its body."""
-    body = encode_certificate_body(public_key)
+    body = encode_certificate_body(public_key, subject_prefix)
     return _encode_der(_SEQUENCE, body, _ED25519_ALGORITHM, _encode_der(_BIT_STRING, b"\0", signature))
 
 

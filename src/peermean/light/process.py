@@ -46,9 +46,9 @@ class LightProcess:
                 raise
             self.gateways.set_identity(next_identity)
             await self.rosters.fetch_later_versions()
-        if next_identity and adopt_next_key(self._key_file, self.rosters.latest):
-            self.identity = next_identity
-            self.gateways.set_identity(next_identity)
+        if next_identity and (identity := adopt_next_key(self._key_file, self.rosters.latest, self.identity)):
+            self.identity = identity
+            self.gateways.set_identity(identity)
             _logger.warning("Your new key is now in effect. Back up %s.", self._key_file)
 
     def get_engine(self, roster: Roster) -> LightEngine:

@@ -127,12 +127,11 @@ class LightRosters:
         )
 
     def _list_own_gateways(self, roster: Roster | None = None) -> list[Member]:
-        """A suspended member keeps its last ones. An expelled one has none, but may be added again."""
+        """A suspended or promoted member keeps its last ones. An expelled one has none, but may return."""
         roster, latest = roster or self.latest, self.latest
         while roster.find_light_index(self._name) is None:
-            suspended = roster.draft.get_extension().suspended_light_members
             has_predecessor = get_roster_path(self._directory, roster.version - 1).exists()
-            if not (has_predecessor and any(item.name == self._name for item in suspended)):
+            if not (has_predecessor and self._name in roster.draft.map_records()):
                 return []
             roster = self._load_installed_version(roster.version - 1)
         names = (

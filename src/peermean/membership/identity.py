@@ -68,6 +68,11 @@ class Identity:
         """Return an identity with fresh keys that keeps the current ones as retired keys."""
         return Identity(self.name, secrets.token_bytes(SEED_SIZE), (self._seed, *self._retired_seeds))
 
+    def add_retired_keys(self, previous: "Identity") -> "Identity":
+        """Return this identity, with the keys of `previous` as its oldest ones."""
+        seeds = dict.fromkeys((*self._retired_seeds, previous._seed, *previous._retired_seeds))
+        return Identity(self.name, self._seed, tuple(seed for seed in seeds if seed != self._seed))
+
     def find_identity(self, signing_key: bytes) -> "Identity | None":
         """Return this identity or the retired one that has `signing_key`."""
         if signing_key == self.signing_key:

@@ -66,9 +66,6 @@ class RotatingTransport(Transport):
         self._other_transport.set_members(members, self._pinned_names)
 
     def send_frames(self, name: str, frames: Sequence[Payload]) -> None:
-        if name in self.light_links.connections:
-            self.light_links.send_frames(name, frames)
-            return
         other = self._other_transport
         is_rerouted = other is not None and other.is_connected(name) and not self.is_connected(name)
         if is_rerouted != (name in self._rerouted_names):

@@ -35,10 +35,13 @@ KEY_EXCHANGE_GROUP = "prime256v1"
 _NO_CHECK_TIME = 0x200000
 _LIGHT_CERTIFICATE_SIGNATURE = bytes(SIGNATURE_SIZE)
 """A light member's record has none. A pinned certificate needs none, since the handshake proves the key."""
+_LIGHT_SUBJECT_PREFIX = "light-"
+"""A trust store finds one certificate per subject, and the key of a former light member has two."""
 
 
 def get_certificate(member: Member) -> bytes:
-    return encode_certificate(member.signing_key, member.certificate_signature)
+    prefix = "" if member.vote_key else _LIGHT_SUBJECT_PREFIX
+    return encode_certificate(member.signing_key, member.certificate_signature, prefix)
 
 
 def create_client_context(identity: Identity, protocol: str = LINK_PROTOCOL) -> ssl.SSLContext:
@@ -50,7 +53,9 @@ def create_client_context(identity: Identity, protocol: str = LINK_PROTOCOL) -> 
 
 def create_light_context(identity: Identity) -> ssl.SSLContext:
     """Like `create_client_context`, for a light member."""
-    certificate = encode_certificate(identity.signing_key, _LIGHT_CERTIFICATE_SIGNATURE)
+    certificate = encode_certificate(
+        identity.signing_key, _LIGHT_CERTIFICATE_SIGNATURE, _LIGHT_SUBJECT_PREFIX
+    )
     context = _create_context(ssl.PROTOCOL_TLS_CLIENT, identity, [GUEST_PROTOCOL], certificate)
     context.verify_mode = ssl.CERT_NONE
     return context
@@ -69,7 +74,7 @@ class Authenticator:
         self._members_by_subject: dict[str, Member] = {}
         self._guests_by_subject: dict[str, Member] = {}
         self._light_members_by_subject: dict[str, LightMember] = {}
-        self._trusted_subjects: set[str] = set()
+        self._trusted_certificates: set[bytes] = set()
 
     def set_members(self, members: Iterable[Member]) -> None:
         self._members_by_subject = {compute_subject_name(member.signing_key): member for member in members}
@@ -97,13 +102,15 @@ class Authenticator:
 
     def _trust_named_member(self, _connection: object, name: str | None, _context: object) -> int | None:
         subject = (name or "").removeprefix(PROBE_NAME_PREFIX)
-        record = self._members_by_subject.get(subject) or self._find_guest_record(subject)
-        if record is None:
+        records = [
+            item for item in (self._members_by_subject.get(subject), self._find_guest_record(subject)) if item
+        ]
+        if not records:
             is_probe = name is not None and name != subject
             return None if is_probe else ssl.ALERT_DESCRIPTION_ACCESS_DENIED
-        if subject not in self._trusted_subjects:
-            self.context.load_verify_locations(cadata=get_certificate(record))
-            self._trusted_subjects.add(subject)
+        for certificate in set(map(get_certificate, records)) - self._trusted_certificates:
+            self.context.load_verify_locations(cadata=certificate)
+            self._trusted_certificates.add(certificate)
         return None
 
 

@@ -7,6 +7,7 @@ A name connects only with its newest record, and its frames reach only the versi
 | Active                | Always                                                                           |
 | A removed full member | While a version needs its members; then by its neighbors, if it lacks an outcome |
 | A suspended light one | While a chain that lists it is the newest, or `serves_removed_members`           |
+| A promoted light one  | Also as a light member with its newest key, on the terms of a suspended one      |
 | An expelled light one | Never: it holds no shares, and its input is dropped                              |
 """
 
@@ -108,9 +109,9 @@ class Admission:
 
 def _list_light_members(latest_roster: Roster, serving_rosters: Sequence[Roster]) -> tuple[LightMember, ...]:
     return latest_roster.light_members + tuple(
-        member
-        for member in latest_roster.draft.get_extension().suspended_light_members
-        if any(roster.find_light_index(member.name) is not None for roster in serving_rosters)
+        item if isinstance(item, LightMember) else LightMember(item.name, item.signing_key, item.exchange_key)
+        for item in (*latest_roster.members, *latest_roster.draft.list_suspended_records())
+        if any(roster.find_light_index(item.name) is not None for roster in serving_rosters)
     )
 
 

@@ -20,6 +20,7 @@ from peermean.decoding import ProtocolViolationError
 from peermean.errors import UnavailableError
 from peermean.membership.identity import Identity
 from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.network.framing import Payload
 from peermean.network.rotating_transport import RotatingTransport
 from peermean.node.runtime.admission import Admission
 from peermean.node.runtime.batches import Batch, Batcher, decode_batch, get_roster_tag
@@ -228,8 +229,12 @@ class EngineGroup(EngineSet):
         self._run_exchange_job(self.roster_exchange.handle_round)
 
     def _create_host(self, roster: Roster) -> NodeHost:
+        def send_batches(name: str, batches: Sequence[Payload]) -> None:
+            links = self.transport if roster.find_light_index(name) is None else self.transport.light_links
+            links.send_frames(name, batches)
+
         batcher = self._batchers.setdefault(
-            roster.roster_id, Batcher(roster, self.transport.send_frames, self.scheduler.wake)
+            roster.roster_id, Batcher(roster, send_batches, self.scheduler.wake)
         )
         return NodeHost(roster, self.store, self.scheduler, batcher.send_frame, self._solver)
 
