@@ -22,7 +22,8 @@ async def connect_before_stop(iteration_count):
     await runner.setup()
     with socket.create_server(("127.0.0.1", 0)) as probe:
         address = probe.getsockname()
-    async with accept_connections(runner, *address, None):
+    connections = []  # As in a node, a reference keeps the garbage collector from closing them.
+    async with accept_connections(runner, *address, None, connections.append):
         # The cleanup waits for this idle connection, and runs the loop meanwhile.
         reader, writer = await asyncio.open_connection(*address)
         writer.write(REQUEST)

@@ -36,9 +36,11 @@ async def accept_connections(
     """Serve the application of `runner`, whose `setup` has returned. It needs `add_arrival_tracker`."""
     loop, tasks = asyncio.get_running_loop(), set[asyncio.Task[None]]()
     tracker, is_stopped = runner.app[TRACKER_KEY], False
+    pending_connections = set[socket.socket]()
 
     async def start_handler(connection: socket.socket) -> None:
         assert runner.server is not None
+        pending_connections.remove(connection)
         with contextlib.suppress(OSError):  # The client has left, or has failed the TLS handshake.
             await loop.connect_accepted_socket(runner.server, connection, ssl=tls_context)
 
@@ -48,6 +50,7 @@ async def accept_connections(
             return
         on_accept(connection)
         tracker.record_connection(connection, has_tls=tls_context is not None)
+        pending_connections.add(connection)
         tasks.add(task := loop.create_task(start_handler(connection)))
         task.add_done_callback(tasks.discard)
 
@@ -60,3 +63,5 @@ async def accept_connections(
             is_stopped = True
             for task in tasks:
                 task.cancel()
+            for connection in pending_connections:  # A task that is cancelled before its start never runs.
+                connection.close()
