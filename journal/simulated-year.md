@@ -27,6 +27,7 @@ Random runs over 140 versions lost no input. The faults appeared only once membe
 - **A replaced key [never reached a session](bugs/replaced-key-old-session.md) that was over 32 versions old.** It probably caused those two failures, but that is not confirmed.
   With the fix, both seeds were stopped for lack of time, without a failure, after about 260 and 230 days. Seed 4 then had a session that was 60 versions old, because the run closes none that lacks a write quorum at night.
 - **Three errors of the harness.** Three lanes repeat an earlier submission by chance. Three absent members, an expelled one and a replaced key leave a shard of 16 members without a write quorum, so 503 is correct. One check did not wait for an announcement.
+- **The skip of sessions without write quorums weakened CI's run.** It omitted 5 of 93 steps that pass, among them a close. Only the longer runs skip now.
 - **A retired engine was polled after every event.** It now leaves `EngineSet.polled_engines` until it has a job.
 - **Retired engines still cost.** With a chain a day, a simulated day took 2 s of CPU at first, 5 s with 35 engines and 10 s with 70. In a profile with 63 engines, a third of it passed lost links to each engine, and a seventh started engines.
   So the year has weekly sessions. One with daily sessions would take hours.
