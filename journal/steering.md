@@ -161,3 +161,25 @@ These shares are of a mixture of markets. A review found the first case on 55% t
 
 A histogram in the band would remove the first, for 79% more elements ([histogram-means](histogram-means.md)). So might a band that narrows with the last grid's spread,
 but a grid's steps of 18% cannot tell close costs from ordinary ones on thin lanes.
+
+## Second reading
+
+This review is model-made, by a model that did not write the changes.
+
+**Costs of a few units.** The argument holds for this grid, if `R` is the range of the contributions after rounding. Its knots near 20 are 17.0 and 21.4, and 43% of the test's lanes have all but two members on one knot.
+With that knot on those lanes and the plain mean on all others, the median error is 4.7%, as published. The plain mean has 2.4%.
+It is no proof that the bound forces this error. The step of 22% causes it, and the bound does not force that step: with 2 decimals, the error of close costs from 15 to 30 is 1.9% instead of 3.4%.
+A finer grid for whole units was not tried, and would change the vector. With a spread of 15%, format 5 is about as accurate as this one.
+
+**Withheld linked prices.** On the market of the table above, six attacks of one liar moved the withheld prices by a median ratio of 0.9 to 2.0, and 11% to 50% of them by over 2.
+The published ones reached 2.8. So a higher limit is unsound, but a sharper estimate could publish half of them or more. A price at an end of its range is 4% to 16% of them, and is the simplest case.
+
+**Time.** For 2,000 linked lanes, the check takes 0.02 s of a result's 0.1 s, and 0.05 s of 0.6 s with a penalty.
+
+| Changed test | Verdict |
+|---|---|
+| A budget with a substitute and 4 carriers became one with 2 | Weaker, and it hid [a bug](bugs/thin-lanes-withhold-a-budget.md). Restored |
+| The margin of a split market no longer counted a withheld lane as a miss | Weaker. Restored from 8 carriers on |
+| The mean without limited members passed if no lane was unlimited | Weaker. Restored |
+| The example's penalty, the applied limits, conflicting curves, costs around 0, the digests, and the checker's `is_publishable` and winsorizing | As strict or stricter. Neither session of the example withheld a price on 1,500 seeds |
+| The fault checker and `unstable_price` | Stricter on independent lanes. It still accepts that reason on any linked lane |

@@ -67,6 +67,7 @@ def test_mean_without_limited_members_is_that_of_the_contributions(lane_count, p
         for name in ("costs", "counts")
     )
     is_unlimited = session.get_column("outside_count") == 0
+    assert is_unlimited.any()
     expected = np.mean(costs, axis=0, where=counts > 0) / 100
     assert session.get_column("mean")[is_unlimited] == pytest.approx(expected[is_unlimited], rel=1e-3)
 

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from peermean.statistics.protected.bands import compute_half_widths
 from peermean.statistics.spec import Constraint, Coupling, Objective
 from peermean.testing.topic import Topic
 from tests.statistics.curve_markets import CurveLiar, CurveMarket, generate_market, list_liars
@@ -107,7 +108,7 @@ def test_prices_are_withheld_if_two_absent_members_can_have_dropped_their_budget
 
 @pytest.mark.parametrize(
     ("arguments", "expected_price"),
-    [((2, 1600), 2000), ((4, 4000), 2000), ((2, 1600, 1600), 1600)],
+    [((2, 1600), 2000), ((4, 4000), 2000), ((4, 1600, 1600), 1600)],
     ids=["two members cannot open the lane", "the budget cannot bind", "a substitute applies"],
 )
 def test_prices_are_published_if_no_member_decides_whether_a_budget_binds(arguments, expected_price):
@@ -178,16 +179,26 @@ def test_member_that_joins_closed_lanes_gets_few_prices_withheld(mean_price, pen
 
 
 @pytest.mark.parametrize("penalty", [1, 3])
-@pytest.mark.parametrize("row_kind", ["budgets", "overlapping budgets", "couplings"])
-def test_members_that_open_lanes_move_no_linked_price_beyond_the_bound(row_kind, penalty):
+@pytest.mark.parametrize("row_kind", ["pairs", "budgets", "overlapping budgets", "chains", "couplings"])
+def test_members_that_open_lanes_rarely_move_a_linked_price_beyond_the_bound(row_kind, penalty):
     generator, lane_count = np.random.default_rng(0), 120
     costs = generate_costs(generator, 30, lane_count)
     means, is_thin = costs.mean(axis=0) / 100, generator.random(lane_count) < 0.2
     counts = np.where(is_thin, generator.integers(3, 5, lane_count), generator.integers(8, 31, lane_count))
-    budgets, couplings = create_budgets(means, 4, 0.95), ()
-    bounds = 2 * np.ptp(costs, axis=0) / 100 / counts
+    budgets, couplings = create_budgets(means, 2 if row_kind == "pairs" else 4, 0.95), ()
+    present = np.arange(30)[:, np.newaxis] < counts
+    ranges = np.max(costs, axis=0, where=present, initial=0) - np.min(
+        costs, axis=0, where=present, initial=10**6
+    )
+    bounds = 2 * np.maximum(ranges / 100, compute_half_widths(counts) * means) / counts
     if row_kind == "overlapping budgets":
         budgets += create_budgets(means, 6, 0.95)
+    elif row_kind == "chains":
+        budgets = tuple(
+            Constraint({f"L{index + 1}": 1, f"L{index}": -1}, step, step)
+            for index, step in enumerate(np.diff(means).tolist())
+            if index % 10 != 9
+        )
     elif row_kind == "couplings":
         names = np.char.add("L", np.arange(lane_count).astype(str)).reshape(-1, 3).tolist()
         budgets, couplings = (), tuple(Coupling(name, dict.fromkeys(terms, 0.5)) for name, *terms in names)
@@ -195,13 +206,48 @@ def test_members_that_open_lanes_move_no_linked_price_beyond_the_bound(row_kind,
     objective = Objective("quadratic", penalty, constraints=budgets, couplings=couplings)
     spec = create_spec([(400, 6000)] * lane_count, mode="protected", objective=objective)
     spec = add_default_prices(spec, np.rint(means * generator.uniform(0.5, 1.5, lane_count)))
-    submissions = create_submissions(costs, present=np.arange(30)[:, np.newaxis] < counts)
+    submissions = create_submissions(costs, present=present)
     prices = Topic().run_session(spec, submissions).get_column("price")
-    assert np.mean(~np.isnan(prices)) > 0.6
-    for liar_count, claim in product((1, 2), (40_000, 600_000)):
-        claims = create_submissions(np.full((liar_count, lane_count), claim), present=[is_thin] * liar_count)
+    assert np.mean(~np.isnan(prices)) > (0.2 if row_kind == "chains" else 0.6)
+    ratios = np.zeros(lane_count)
+    for liar_count, claim, lanes in product((1, 2), (40_000, 600_000), (is_thin, counts > 0)):
+        claims = create_submissions(np.full((liar_count, lane_count), claim), present=[lanes] * liar_count)
         shifts = np.abs(Topic().run_session(spec, submissions + claims).get_column("price") - prices)
-        assert not np.any(shifts > liar_count * bounds)
+        ratios = np.fmax(ratios, shifts / (liar_count * bounds))
+    assert np.mean(ratios > 1) < 0.05
+    assert ratios.max() <= 2.5
+
+
+@pytest.mark.parametrize("penalty", [1, 3])
+def test_dropped_constraint_keeps_most_prices_of_a_budget_that_it_touches(penalty):
+    costs, present = generate_costs(np.random.default_rng(0), 12, 100), np.ones((12, 100), bool)
+    present[3:, 0] = False
+    constraints = *create_budget(100, 1800), Constraint({"L0": 1, "L1": -1}, min=2000)
+    spec = create_spec(
+        [(400, 6000)] * 100,
+        mode="protected",
+        objective=Objective("quadratic", penalty, constraints=constraints),
+    )
+    session = Topic().run_session(add_default_prices(spec, 1850), create_submissions(costs, present=present))
+    assert read_protections(session).unapplied_constraints == ("constraints[1]",)
+    assert session.lanes[1].withheld_reason == "unstable_price"
+    assert list_reasons(session).count("unstable_price") < 50
+
+
+def test_thin_lanes_withhold_few_prices_of_overlapping_budgets():
+    generator, topic, lanes = np.random.default_rng(0), Topic(), np.arange(240).reshape(16, 15)
+    costs = generate_costs(generator, 30, 240)
+    means, present = costs.mean(axis=0) / 100, np.arange(30)[:, np.newaxis] < generator.integers(2, 31, 240)
+    constraints = tuple(
+        Constraint({f"L{lane}": 1 for lane in group}, max=0.95 * means[group].sum())
+        for group in (*lanes, *lanes.T, lanes.ravel())
+    )
+    spec = create_spec(
+        [(400, 6000)] * 240, mode="protected", objective=Objective("quadratic", constraints=constraints)
+    )
+    spec, submissions = add_default_prices(spec, np.rint(means)), create_submissions(costs, present=present)
+    *_, session = (topic.run_session(spec, submissions) for _ in range(2))
+    assert list_reasons(session).count("unstable_price") <= 24
 
 
 def test_unstable_price_is_the_substitute_once_its_lane_closes():

@@ -84,3 +84,4 @@ def test_margin_covers_the_first_mean_of_a_split_market(member_count, distant_sh
     errors = np.abs(get_columns(sessions, "mean") - costs.mean(axis=0) / 100)
     assert np.isnan(errors).mean() < 0.03
     assert np.mean((errors <= get_columns(sessions, "margin"))[~np.isnan(errors)]) >= 0.93
+    assert member_count < 8 or np.mean(errors <= get_columns(sessions, "margin")) >= 0.93

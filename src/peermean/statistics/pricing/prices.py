@@ -190,7 +190,10 @@ class EstimatedCost(SummedCost):
         return has_price
 
     def _find_unstable_linked_lanes(self, solution: Solution) -> BooleanArray:
-        """Return the lanes of each cluster in which one or two members can have dropped a row."""
+        return self._find_released_lanes(solution)
+
+    def _find_released_lanes(self, solution: Solution) -> BooleanArray:
+        """Return the lanes of each row that one or two members can have dropped."""
         totals, constraints = self._totals, self.get_problem(solution.farkas_multipliers).constraints
         if not (is_borderline := totals.is_borderline[self._linked]).any():
             return is_borderline
@@ -202,7 +205,8 @@ class EstimatedCost(SummedCost):
         )
         is_dropped &= self._constraints.find_violable_rows(totals.is_published[self._linked], solution.prices)
         lane_clusters, row_clusters = constraints.clusters
-        return np.isin(lane_clusters, np.intersect1d(row_clusters[is_dropped], lane_clusters[is_borderline]))
+        is_dropped &= np.isin(row_clusters, lane_clusters[is_borderline])
+        return np.bincount(constraints.columns, is_dropped[constraints.rows]) > 0
 
     def _bound_jumps(self, solution: Solution) -> FloatArray:
         """Return how far each linked lane can be from its price without one member, and without two.
@@ -212,7 +216,10 @@ class EstimatedCost(SummedCost):
         """
         totals, constraints, linked = self._totals, self._constraints, self._linked
         bounds = np.stack([constraints.min_prices, constraints.max_prices])[:, linked]
-        jumps = np.abs(bounds - solution.prices).max(axis=0) * totals.is_unbounded[linked]
+        is_unbounded = totals.is_unbounded[linked] | totals.is_published[linked] & self._find_released_lanes(
+            solution
+        )
+        jumps = np.abs(bounds - solution.prices).max(axis=0) * is_unbounded
         is_thin = totals.is_published & (totals.missing_counts > -LIAR_BOUND_COUNT)
         distances = np.zeros_like(jumps)
         if is_thin[linked].any():

@@ -25,16 +25,21 @@ def find_unstable_means(
     def read_rows(item: OpenedClass) -> FloatArray:
         sums, totals = item.sums, item.sums.total_weights
         compliances = item.has_cost / (item.compute_weight_units("volume") * totals)
-        rows = sums.weighted_means, totals, compliances, _estimate_shifts(item), _compute_max_shifts(item)
-        return np.stack(rows)
+        limits = _compute_max_shifts(item, 1), _compute_max_shifts(item, LIAR_BOUND_COUNT)
+        return np.stack([sums.weighted_means, totals, compliances, _estimate_shifts(item), *limits])
 
-    means, totals, compliances, shifts, max_shifts = merge_columns(classes, read_rows)[:, constraints.lanes]
+    def find_excesses(term_shifts: FloatArray, limits: FloatArray) -> BooleanArray:
+        term_limits = constraints.add_coupled_terms(limits)[constraints.columns]
+        return np.bincount(constraints.columns, term_shifts > term_limits) > 0
+
+    rows = merge_columns(classes, read_rows)[:, constraints.lanes]
+    means, totals, compliances, shifts, max_shifts, max_pair_shifts = rows
     # A member's weight also changes its lane's share of what the rows cut.
     shifts = (np.minimum(shifts, max_shifts) + np.abs(prices - means) / totals) * (compliances > 0)
-    jumps = np.maximum(jumps[0], jumps[1] / LIAR_BOUND_COUNT)
-    term_shifts = PROPAGATED_SHARE * propagate_shifts(constraints, prices, shifts, jumps, compliances)
-    limits = constraints.add_coupled_terms(max_shifts)[constraints.columns]
-    return np.bincount(constraints.columns, term_shifts > limits) > 0
+    term_shifts = PROPAGATED_SHARE * propagate_shifts(constraints, prices, shifts, jumps[0], compliances)
+    # The result without two members has no jumps, and they can widen the range of this one.
+    pair_shifts = propagate_shifts(constraints, prices, 0 * shifts, jumps[1], compliances)
+    return find_excesses(term_shifts, max_shifts) | find_excesses(pair_shifts, max_pair_shifts)
 
 
 def _estimate_shifts(item: OpenedClass) -> FloatArray:
@@ -49,13 +54,15 @@ def _estimate_shifts(item: OpenedClass) -> FloatArray:
     return largest
 
 
-def _compute_max_shifts(item: OpenedClass) -> FloatArray:
-    """The range is the least without any one member. It counts as at least the core, or a half-width."""
+def _compute_max_shifts(item: OpenedClass, member_count: int) -> FloatArray:
+    """The range is the least without any `member_count` members, but at least the core or a half-width."""
     sums, lane_class = item.sums, item.sums.lane_class
     above, below = sums.known_segments, sums.known_counts - sums.known_segments
-    is_inner = np.stack([(above > 1) & (below > 0), (above > 0) & (below > 1)])
+    is_inner = np.stack(
+        [(above > member_count - count) & (below > count) for count in range(member_count + 1)]
+    )
     is_inner[:, lane_class.core_rows] = True
-    ranges = np.minimum(*(add_rows(lane_class.widths * rows) for rows in is_inner))
-    half_widths = compute_half_widths(sums.counts) * lane_class.compute_magnitudes(sums.means)
-    shifts: FloatArray = MAX_SHIFT_FACTOR * np.maximum(ranges, half_widths) / np.maximum(sums.counts - 1, 1)
+    ranges = np.min([add_rows(lane_class.widths * rows) for rows in is_inner], axis=0)
+    ranges = np.maximum(ranges, compute_half_widths(sums.counts) * lane_class.compute_magnitudes(sums.means))
+    shifts: FloatArray = MAX_SHIFT_FACTOR * member_count * ranges / np.maximum(sums.counts - member_count, 1)
     return shifts
