@@ -80,7 +80,9 @@ class Attempt:
         self.active_session_ids = set(session_ids)
         """The sessions in which it has no result yet."""
         self.nonce = 0
-        """Only replies with it count."""
+        """Of the current request. The first repeat makes it random, and each further one adds 1."""
+        self._first_nonces: dict[bytes, int] = {}
+        """Per repeated session, the lowest nonce whose replies count."""
         self._shard = shard
         self._reset_verdicts()
 
@@ -104,10 +106,12 @@ class Attempt:
     def restart_registration(self, session_ids: set[bytes], nonce: int) -> None:
         """Serve new calls to `session_ids`, for which all earlier verdicts are too old."""
         self.active_session_ids |= session_ids
-        self.nonce, self.is_live = nonce, True
-        self._reset_verdicts()
+        self.nonce, self.is_live = (self.nonce or nonce) + 1, True
+        for session_id in session_ids:
+            self._first_nonces[session_id] = self.nonce
+            self._answered[session_id], self._weights[session_id] = set(), Counter()
 
-    def count_reply(self, holder: int, reply: Reply) -> None:
+    def count_reply(self, holder: int, reply: Reply, nonce: int = 0) -> None:
         """Count each holder's first final verdict per session. Ignore a reply of another phase."""
         if reply.phase is not _STAGE_PHASES.get(self.stage):
             return
@@ -115,7 +119,8 @@ class Attempt:
         if reply.phase is Phase.REGISTER or reply.is_accepted:
             counted_verdicts.add(Verdict.ACCEPTED)
         for session_id, verdict in zip(self.session_ids, reply.verdicts, strict=True):
-            if verdict in counted_verdicts and holder not in self._answered[session_id]:
+            is_current = self._first_nonces.get(session_id, 0) <= nonce <= self.nonce
+            if is_current and verdict in counted_verdicts and holder not in self._answered[session_id]:
                 self._answered[session_id].add(holder)
                 self._weights[session_id][verdict] += self._shard.holder_weights[holder]
 

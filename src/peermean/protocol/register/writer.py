@@ -226,10 +226,10 @@ class Writer:
         self.shard.check_holder(holder)
         effects = WriterEffects()
         attempt = self.find_attempt(reply.version_digest)
-        if attempt is None or attempt.nonce != nonce:
+        if attempt is None:
             return effects
         self._verify_reply(attempt, reply)
-        attempt.count_reply(holder, reply)
+        attempt.count_reply(holder, reply, nonce)
         results = {
             session_id: result
             for session_id in attempt.active_session_ids
