@@ -5,6 +5,7 @@
 - **Cause.** An engine fetches only from its own version's neighbors, and `fetch-earlier` skipped every running version.
 - **Fix.** It skips only the versions that have caught up, and the results that an engine has. Such a copy causes no webhook event, and serves a neighbor's period lookup.
 - **Cost.** One more list of results per such version.
-- **Open.** The owner must run the command, and the policy must set `share_earlier_results`.
+- **Without `share_earlier_results`** (K9) the command answered 403. Nodes already sent a result to any member of its version, and withheld only the list. They now send that too, and the command then covers only the member's own versions.
+- **Open.** The owner must run the command.
 - **Tests.** `tests/alliance/test_results_after_departures.py` and `tests/open_bugs/test_unshared_results.py`.
 - **Repair.** A model that retested the fix showed that an unfinished own record hid the fetched copy from reports. The index now omits that record.

@@ -3,6 +3,8 @@
 import contextlib
 import signal
 
+import pytest
+
 from tests.alliance.support import run_alliance
 from tests.alliance.test_live_changes import kill_nodes, open_directory
 from tests.alliance.test_roster_files import list_history_periods
@@ -27,8 +29,9 @@ def run_without_first_neighbors(directory, policy_setting):
         yield alliance, member, session_id, expected
 
 
-def test_lost_results_can_be_fetched_after_all_earlier_neighbors_have_left(tmp_path):
-    with run_without_first_neighbors(tmp_path, "share_earlier_results=true") as scenario:
+@pytest.mark.parametrize("is_shared", ["true", "false"])
+def test_lost_results_can_be_fetched_after_all_earlier_neighbors_have_left(tmp_path, is_shared):
+    with run_without_first_neighbors(tmp_path, f"share_earlier_results={is_shared}") as scenario:
         alliance, member, session_id, expected = scenario
         client = alliance.clients[member]
         assert wait_until(client.fetch_earlier_results).fetched_count == 0
@@ -38,6 +41,7 @@ def test_lost_results_can_be_fetched_after_all_earlier_neighbors_have_left(tmp_p
         alliance.start_nodes()
         assert wait_until(client.fetch_earlier_results).fetched_count == 1
         assert client.get_result(session_id) == expected
+        assert [item.id for item in client.list_sessions()] == [session_id]
 
 
 def test_history_has_a_fetched_result_whose_own_record_is_unfinished(tmp_path):

@@ -81,3 +81,12 @@ def test_one_honest_neighbor_suffices_and_forgeries_are_not_stored(past):
 def test_valid_roster_that_is_not_the_predecessor_is_rejected(past):
     with pytest.raises(UnavailableError, match="no neighbor sent roster version 1"):
         fetch_results(past, LIAR_NAMES)
+
+
+def test_unshared_results_are_listed_only_to_the_members_of_their_version(past):
+    engines, sessions = mock.MagicMock(), mock.MagicMock()
+    engines.latest_roster.policy.session_policy.share_earlier_results = False
+    sessions.find_rows.return_value = []
+    exchange = EarlierResultExchange(engines, sessions, "neighbor", lambda: [past.roster])
+    assert exchange._answer_request(past.roster.members[0].name, ResultListRequest(1)) == encode({})
+    assert exchange._answer_request("newcomer", ResultListRequest(1)) is None

@@ -1,19 +1,17 @@
-"""Without `share_earlier_results`, a member gets its own results only from that version's neighbors."""
+"""A node fetches its lost results by itself only from the neighbors of their roster version."""
 
-from contextlib import suppress
 
-from peermean.errors import ForbiddenError
 from tests.alliance.test_results_after_departures import run_without_first_neighbors
 from tests.node.support import wait_until
-from tests.open_bugs.test_statistics import expect_failure
+from tests.open_bugs.support import parametrize_trigger
 
 
-@expect_failure("journal/bugs/results-after-departures.md")
-def test_lost_results_return_without_shared_results(tmp_path):
+@parametrize_trigger("is_fetched", True, False, "journal/bugs/results-after-departures.md")
+def test_lost_results_return_without_shared_results(tmp_path, is_fetched):
     with run_without_first_neighbors(tmp_path, "share_earlier_results=false") as scenario:
         alliance, member, session_id, _ = scenario
         alliance.replace_state(member)
         alliance.start_nodes()
-        with suppress(ForbiddenError):
-            wait_until(alliance.clients[member].fetch_earlier_results)
-        assert [item.id for item in alliance.clients[member].list_sessions()] == [session_id]
+        client = alliance.clients[member]
+        wait_until(client.fetch_earlier_results if is_fetched else lambda: client.get_node().ready)
+        assert [item.id for item in client.list_sessions()] == [session_id]

@@ -88,11 +88,16 @@ class EarlierResultExchange:
         return roster
 
     async def fetch_results(self) -> EarlierResults:
-        """Fetch what is missing. A call that fails keeps what it has verified."""
+        """Fetch what is missing. A call that fails keeps what it has verified.
+
+        Without `share_earlier_results`, it covers only the versions that list this member.
+        """
         if self._engines.current is None:
             raise ForbiddenError("the newest roster does not list this member")
         roster = latest_roster = self._engines.current.roster
-        if roster.version > 1 and not roster.policy.session_policy.share_earlier_results:
+        is_shared = roster.policy.session_policy.share_earlier_results
+        own_rosters = [version.roster for version in self._engines.versions[:-1]]
+        if roster.version > 1 and not (is_shared or own_rosters):
             raise ForbiddenError(
                 f"the policy of roster version {roster.version} sets share_earlier_results to false"
             )
@@ -102,7 +107,8 @@ class EarlierResultExchange:
         async with self._fetch_lock:
             self._unresponsive_names.clear()
             self._wasted_seconds.clear()
-            for roster in await self._fetch_predecessors(latest_roster, neighbors):
+            rosters = await self._fetch_predecessors(latest_roster, neighbors) if is_shared else own_rosters
+            for roster in rosters:
                 owner = owners.get(roster.version)
                 if owner is None or not owner.is_ready:  # It never is if its neighbors have left.
                     self._results.add_roster(roster)
@@ -334,7 +340,8 @@ class EarlierResultExchange:
                 return self._sessions.get_outcome(request.session_id)[
                     request.offset : request.offset + RESULT_PART_BYTES
                 ]
-            is_allowed = is_shared or (is_active and request.is_for_own_passes)
+            is_listed = self.get_roster(request.roster_version).find_index(name) is not None
+            is_allowed = is_shared or (is_active and (is_listed or request.is_for_own_passes))
             return encode(self._list_results(name, request)) if is_allowed else None
         except PeermeanError:
             return None
