@@ -7,4 +7,5 @@
 - **Rejected.** Always preferring the copy would keep a file that was damaged at its installation for good.
 - **Cost.** A node whose first version is above 1 decodes each copy once more per start.
 - **Open.** A file that is altered before the first start has no copy. If the version expelled a seed signer or changed its key, only the predecessor has that key, and the policy can withhold it.
+  Then neither the file nor the copy verifies, so a damaged file beside an intact copy looks like a repaired file beside a damaged copy. A fix needs a checksum in the file's format, or a peer's evidence. Not attempted.
 - **Tests.** `tests/alliance/test_damaged_rosters.py`; `tests/open_bugs/test_first_roster_file.py` has the changed key.

@@ -1,6 +1,5 @@
 """A node fetches its lost results by itself only from the neighbors of their roster version."""
 
-
 from tests.alliance.test_results_after_departures import run_without_first_neighbors
 from tests.node.support import wait_until
 from tests.open_bugs.support import parametrize_trigger
