@@ -45,6 +45,8 @@ class ConsentStore(TermsStore):
         self._store: Store = store
         self._find_withdrawn_session = lru_cache(maxsize=1024)(find_withdrawn_session)
         self._withdrawal_counts: Counter[str] = Counter()
+        self._withdrawal_histories: dict[str, dict[int, bytes | None]] = {}
+        """Per period's key, its value at each count of withdrawals, without those that were undone."""
 
     def approve_terms(self, session_id: str, spec: SessionSpec) -> None:
         """Record the owner's submission. A withdrawal revokes what it has added to the topic's approvals."""
@@ -68,32 +70,39 @@ class ConsentStore(TermsStore):
         """
         if self.count_withdrawals(spec) != withdrawal_count or self._find_withdrawal(spec) is None:
             return False
-        self._store.write(_get_withdrawal_key(spec), _REVOKED)
+        self._store.write(key := _get_withdrawal_key(spec), _REVOKED)
+        self._withdrawal_histories.setdefault(key, {})[withdrawal_count] = _REVOKED
         return True
 
-    def record_withdrawal(self, session_id: str, spec: SessionSpec) -> Callable[[], None]:
-        """Return a function that undoes the record, unless one of another session has replaced it."""
-        self._withdrawal_counts[_get_withdrawal_key(spec)] += 1
-        values = {_get_withdrawal_key(spec): session_id.encode()}
-        for key in (_get_terms_key(spec), _get_period_format_key(spec)):
-            if self._store.read(key) == session_id.encode():
-                values[key] = _REVOKED
+    def record_withdrawal(self, session_id: str, spec: SessionSpec) -> Callable[[bool], None]:
+        """Return a function that restores the approvals, and with `reopens_period` the period's record."""
+        period_key, encoded_id = _get_withdrawal_key(spec), session_id.encode()
+        history = self._withdrawal_histories.setdefault(period_key, {0: self._store.read(period_key)})
+        self._withdrawal_counts[period_key] += 1
+        history[count := self._withdrawal_counts[period_key]] = encoded_id
+        self._store.write(period_key, encoded_id)
+        keys = _get_terms_key(spec), _get_period_format_key(spec)
+        values = {key: _REVOKED for key in keys if self._store.read(key) == encoded_id}
         prefix = _get_topic_prefix(spec)
         previous_id = self._store.read(prefix + _PREVIOUS_SESSION_NAME)
-        if previous_id and self._store.read(prefix + _LATEST_SESSION_NAME) == session_id.encode():
+        if previous_id and self._store.read(prefix + _LATEST_SESSION_NAME) == encoded_id:
             values[prefix + _LATEST_SESSION_NAME] = previous_id
-        earlier_values = {key: self._store.read(key) for key in values}
         for key, value in values.items():
             self._store.write(key, value)
 
-        def undo_withdrawal() -> None:
-            if self._store.read(_get_withdrawal_key(spec)) != session_id.encode():
+        def undo_withdrawal(reopens_period: bool) -> None:
+            for key, value in values.items():
+                if self._store.read(key) == value:
+                    self._store.write(key, encoded_id)
+            if not reopens_period:
                 return
-            for key, earlier_value in earlier_values.items():
-                if earlier_value is None:
-                    self._store.delete_prefix(key)
-                elif self._store.read(key) == values[key]:
-                    self._store.write(key, earlier_value)
+            for number, recorded_id in list(history.items()):
+                if number >= count and recorded_id == encoded_id:  # The later ones have shared its call.
+                    del history[number]
+            if latest_value := history[max(history)]:
+                self._store.write(period_key, latest_value)
+            else:
+                self._store.delete_prefix(period_key)
 
         return undo_withdrawal
 

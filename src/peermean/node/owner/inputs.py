@@ -34,6 +34,7 @@ from peermean.node.owner.standing_notices import NoticeStore, describe_changes
 from peermean.node.runtime.engines import EngineGroup
 from peermean.node.runtime.state_loss import StateLossTracker
 from peermean.node.workers.uploads import UploadParser
+from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.protocol.sessions.request_rules import (
@@ -51,6 +52,8 @@ from peermean.storage.session_table import SessionFilter
 from peermean.storage.store import Store
 
 WITNESS_TIMEOUT_SECONDS = 20
+VERDICT_TIMEOUT_SECONDS = INPUT_CALL_SECONDS + 1
+"""It outlasts the request's call, whose verdict says whether the input is unchanged."""
 PERIOD_CHECK_TIMEOUT_SECONDS = 10
 PERIOD_POLL_SECONDS = 0.05
 
@@ -246,7 +249,7 @@ class InputService(SessionQueries):
         receipt = self._store_input(session_id, parsed, allow_repeat, request, standing=None)
         for listener in self.manual_input_listeners:
             listener(session_id, True)
-            self._call_if_undone(session_id, partial(listener, session_id, False))
+        self._call_if_undone(session_id, partial(self._undo_manual_input, session_id))
         spec = self.get_spec(session_id)
         self._consent.approve_terms(session_id, spec)
         self.record_catch_ups()
@@ -305,25 +308,33 @@ class InputService(SessionQueries):
         self._find_version(session_id).engine.owner.call_when_input_confirmed(session_id, verdicts.put_nowait)
         await self.wait_until_durable()
         try:
-            error = await asyncio.wait_for(verdicts.get(), WITNESS_TIMEOUT_SECONDS)
+            error = await asyncio.wait_for(verdicts.get(), VERDICT_TIMEOUT_SECONDS)
         except TimeoutError:
             raise UnavailableError(
                 f"the change is stored, but too few members confirmed it within "
-                f"{WITNESS_TIMEOUT_SECONDS} s, so an earlier input could still count; retry"
+                f"{INPUT_CALL_SECONDS:g} s, so an earlier input could still count; retry"
             ) from None
         await self.wait_until_durable()  # A withdrawal releases its locks only now.
         if error is not None:
             raise error
 
-    def _call_if_undone(self, session_id: str, callback: Callable[[], None]) -> None:
-        """Run `callback` if the stored request fails, and leaves the session without any manual request."""
+    def _call_if_undone(self, session_id: str, callback: Callable[[bool], None]) -> None:
+        """Run `callback` if the stored request fails, and leaves the session without a withdrawal.
+
+        It gets whether the session has no manual input either. A failed withdrawal of such an input still
+        covers its period, because a lost session takes no withdrawal, and `Resubmitter` would copy the input.
+        """
         owner = self._find_version(session_id).engine.owner
 
         def handle_verdict(error: PeermeanError | None) -> None:
-            if error is not None and owner.accepts_automatic_input(session_id):
-                callback()
+            if error is not None and not owner.is_withdrawn(session_id):
+                callback(owner.accepts_automatic_input(session_id))
 
         owner.call_when_input_confirmed(session_id, handle_verdict)
+
+    def _undo_manual_input(self, session_id: str, accepts_automatic_input: bool) -> None:
+        for listener in self.manual_input_listeners if accepts_automatic_input else ():
+            listener(session_id, False)
 
     def _check_request_order(self, session_id: str, request: InputRequest) -> OwnerApi:
         """Requests are ordered by arrival, because reading and parsing their bodies can end in any order."""
