@@ -50,14 +50,15 @@ def test_repeat_has_its_own_timeout(network):
         network.wait_for_acknowledgement(repeat)
 
 
-def time_out_before_the_certificate(network, session_id):
-    """Withhold the verifiers' signatures until the call has answered, and then deliver them."""
+def time_out_before_the_certificate(network, session_id, delay_seconds=0):
+    """Withhold the verifiers' signatures until `delay_seconds` after the call, and then deliver them."""
     submitter, signatures = network.get_engine(MEMBER).chain.pipeline.entry.submitter, []
     submitter.handle_signature = lambda *arguments: signatures.append(arguments)
     call = network.submit_input(MEMBER, session_id)
     network.simulation.run_until(lambda: len(signatures) >= GROUP_THRESHOLD, step_seconds=0.001)
-    del submitter.handle_signature
     run_on_member(network, MEMBER, lambda engine: engine.chain.inputs.end_call(bytes.fromhex(session_id)))
+    network.simulation.run_for(delay_seconds)
+    del submitter.handle_signature
     for arguments in signatures:
         run_on_member(network, MEMBER, lambda _, arguments=arguments: submitter.handle_signature(*arguments))
     with pytest.raises(UnavailableError, match="unchanged"):
@@ -76,6 +77,18 @@ def test_only_a_repeat_resumes_the_dealing_of_a_failed_call(
     time_out_before_the_certificate(network, session_id)
     network.simulation.run_for(delay_seconds)
     network.wait_for_acknowledgement(network.submit_input(MEMBER, session_id, revision))
+    assert count_attempts(network) == expected_attempt_count
+    assert finish_session(network, session_id) == MEMBERS
+
+
+@pytest.mark.parametrize(
+    ("delay_seconds", "expected_attempt_count"),
+    [(MAX_SUSPENSION_SECONDS - 2, 1), (MAX_SUSPENSION_SECONDS + 2, 2)],
+)
+def test_suspended_dealing_without_a_certificate_expires(network, delay_seconds, expected_attempt_count):
+    session_id = network.open_session(OTHERS)
+    time_out_before_the_certificate(network, session_id, delay_seconds)
+    network.wait_for_acknowledgement(network.submit_input(MEMBER, session_id))
     assert count_attempts(network) == expected_attempt_count
     assert finish_session(network, session_id) == MEMBERS
 
