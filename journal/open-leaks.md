@@ -88,3 +88,18 @@ Adding the masks of three issuers would always include an honest one, and would 
 | K78: a holder without a prekey | Giving it no share, and letting it [recover](lost-shares.md) one. Verifiers [cannot check](prekeys.md#limits) that it lacks a prekey, so that changes what a dealer can withhold, and needs a new model |
 | K72: three keys among 9 members | A sharing of higher degree for small rosters. With 2 cheaters silent and 2 members absent, the other 5 must be able to open any sum, so 5 keys suffice in any design |
 | K73: renamed lanes evade the budget | Matching sorted costs across catalogs of different sizes. The member itself must rename its lanes or approve markets. The [other cases](bugs/renamed-lanes.md) and the [lost disk](bugs/repeats-after-lost-disk.md) have failed attempts |
+
+## Second reading
+
+These verdicts are model-made, by a model that did not write the arguments. It did not repeat the measurements.
+
+| Argument | Verdict |
+|---|---|
+| Ranges | A trade-off, and no proof. It assumes that a value above `max` is rejected. Limiting it silently would show nothing, but would count misread files |
+| K74 | Sound: nobody can stop an organizer from getting a grid. It does not show that a grid must reveal more than a band |
+| K71 | Sound for a threshold of 5 and today's accuracy. More noise on thin lanes would weaken the attack in proportion |
+| K75 | Sound against `m - 1` colluders. For an organizer alone, the table shows only that a higher minimum gains little. Coarser counts were not tried |
+| K67 | Sound for one stage, so the test that demands equal sums cannot pass. It does not exclude a design that only makes the attack inaccurate |
+| K76 | A cost, and no proof |
+| K80 | Sound for one issuer. The fix with three exists |
+| K72 | It shows that 5 keys suffice in any design, and not that 3 must |

@@ -48,3 +48,8 @@ The same attack on two first periods, which an organizer gets from [new topics](
 | 20% | 66 / 68 / 2.7 | 64 / 16 / 3.3 | 60 / 2 / 3.0 |
 
 On thin lanes, forcing a grid thus gains at most 5 points. A member cannot lower its rate on the thinnest lanes alone, because a first period has no counts.
+
+## Second reading
+
+This verdict is model-made, by a model that did not write the page. The limit with exactly 5 carriers is sound, and the first four rows agree with it.
+It assumes that the attacker compares lanes with 4 other carriers, and that 4 never open a lane. Dummies break the second assumption. For 6 to 9 carriers, the page shows a trade-off and no impossibility.

@@ -17,7 +17,7 @@ The options were compared on 126 markets, in which 1, 2 or 4 carriers with 5 to 
 | Twice the hidden share times the distance to the extreme cost | 4 and 3 | 90% | 53% |
 | 1.3 times the worst case, or 3 times the concentration times that distance | 2 and 0 | 92% | 32% |
 
-The last was chosen, with 1.4. Pooled over the unused seeds 601 to 603, one market stays under 93%, as before: one carrier with 5 times the volume at 2.2 times the cost, in a catalog of 200 lanes, has 91.7% instead of 91.2%.
+The last was chosen, with 1.4. Pooled over the unused seeds 601 to 603, one market stays under 93%, as before: one carrier with 5 times the volume at 2.2 times the cost, in a catalog of 200 lanes, has 91.7% instead of 91.2%. That had [another cause](margin-of-a-limited-heavy-carrier.md), which is fixed.
 
 **Wrong guess.** The first test kept the same largest carrier on all lanes, and the attack still got 82% on one of three seeds. That stopped once the roles varied by lane: the known costs had identified the member by its persistent factor.
 

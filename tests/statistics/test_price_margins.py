@@ -106,6 +106,27 @@ def test_margin_covers_one_dominant_carrier_that_moves_after_the_first_period(fa
     assert np.mean(coverages) >= 0.93
 
 
+@pytest.mark.parametrize("has_history", [False, True])
+@pytest.mark.parametrize("lane_count", [200, 520])
+@pytest.mark.parametrize(
+    ("carrier_count", "volume_factor", "cost_factor"), [(1, 2, 2.8), (1, 3, 0.4), (1, 5, 2.2), (2, 3, 2.8)]
+)
+def test_margin_covers_distant_carriers_with_a_few_times_the_volume(
+    carrier_count, volume_factor, cost_factor, lane_count, has_history
+):
+    coverages = []
+    for seed in range(401, 407):
+        market = create_market("even volumes", seed, lane_count)
+        market.volumes[:carrier_count] *= volume_factor
+        costs = market.minimizers.copy()
+        costs[:carrier_count] = np.clip(np.rint(cost_factor * costs[:carrier_count]), *market.spec.bounds)
+        periods = [market] * has_history + [replace(market, minimizers=costs)]
+        *_, session = run_topic(market, [item.create_submissions() for item in periods], seed)
+        optimum = np.average(costs, axis=0, weights=market.volumes)
+        coverages.append(score_session(session, (optimum, optimum))["is_covered"].mean())
+    assert np.mean(coverages) >= 0.93
+
+
 def test_margin_covers_large_volumes_if_the_history_has_no_measured_shift():
     market, topic = create_market("large volumes at +50%", 401), Topic()
     topic.run_session(market.spec, market.create_submissions())

@@ -335,7 +335,7 @@ def test_the_owner_sees_which_values_are_limited():
     ("lane_count", "fields", "expected"),
     [
         (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "3639d65e317a3083"),
-        (600, {"objective": Objective("quadratic")}, "448264b8699648c6"),
+        (600, {"objective": Objective("quadratic")}, "5c87fdbcc41e380b"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):

@@ -27,6 +27,8 @@ _INHERITED_BIAS_SHARE = 0.5
 # Times `concentration_shares`, the multiple of the distance to the extreme cost that a band's margin has at
 # least. The roundings of a single heavy member's cost and volume do not average out.
 _CONCENTRATION_FACTOR = 3
+# A limited member can have this many further mean weights, although the histogram shows none above the cap.
+_HIDDEN_WEIGHT = 2
 
 
 def read_volumes(item: OpenedClass) -> CappedWeights:
@@ -51,6 +53,7 @@ def estimate_weighted_optimum(item: OpenedClass, persistent_noise: float) -> Flo
 def _add_volume_errors(item: OpenedClass, margins: FloatArray) -> FloatArray:
     """Return how far the optimum can be below the weighted mean, and above it."""
     sums, volumes = item.sums, read_volumes(item)
+    margins = margins + _HIDDEN_WEIGHT * np.maximum(SIGNS * (sums.plain_means - sums.means), 0)
     worst_shifts, extreme_distances = _estimate_worst_shifts(sums, volumes)
 
     def add_worst_shifts(near_shares: FloatArray | float) -> FloatArray:
@@ -73,7 +76,8 @@ def _add_volume_errors(item: OpenedClass, margins: FloatArray) -> FloatArray:
     # After volumes have fallen far below the cap, they round to 0, and equal weights replace them.
     added_shares = 1 - sums.get_contributed_weights("volume") / sums.total_weights
     min_distances = np.maximum(min_distances, margins + added_shares * cost_distances)
-    return np.maximum(distances + _INHERITED_BIAS_SHARE * biases, min_distances)
+    largest: FloatArray = np.maximum(distances + _INHERITED_BIAS_SHARE * biases, min_distances)
+    return largest
 
 
 def _estimate_extreme_distances(sums: ClassSums) -> FloatArray:
