@@ -47,7 +47,7 @@ Simulated with delays of up to 30 ms, one run each. Virtual time counts no CPU, 
 | 40 members, from the close to the result, 3 seeds | 0.45 s | 0.45 s |
 | With a quarter absent | 0.5 to 0.55 s | 0.55 s |
 
-A holder's record of its writes is not awaited. If it reached only 5 neighbors, 2 of them cheat, and the other 3 are absent at the next start, an earlier copy of the disk now acts until one of those returns. It then counts as a cheating holder, like the copies of [the last second](../docs/reliability.md#limits).
+A holder's record of its writes is not awaited. If it reached only 5 neighbors, 2 of them cheat, and the other 3 are absent at the next start, an earlier copy of the disk passed the reduced check as first landed. [The wide group now gets that record](bugs/holder-copy-passes-reduced-check.md).
 
 ## Checks
 

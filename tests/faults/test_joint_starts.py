@@ -36,6 +36,14 @@ def restart_member(simulation, disk, unreachable_members):
     simulation.run_for(5)
 
 
+def restore_witness_records(simulation, witnesses, old_disks):
+    for witness in witnesses:
+        simulation.crash(witness)
+        node, prefix = simulation.nodes[witness], f"witness/peers/{MEMBER}"
+        node.disk |= {key: value for key, value in old_disks[witness].items() if key.startswith(prefix)}
+        simulation.restart(witness)
+
+
 def test_session_finishes_after_a_joint_start_with_22_percent_absent():
     """The absent members include 3 neighbors of the organizer."""
     network = CheckedNetwork(MEMBER_COUNT, seed=1)
@@ -84,11 +92,7 @@ def test_old_disk_casts_no_second_vote_beside_two_forgetful_witnesses(simulation
         simulation.partition([MEMBER], NEIGHBORS[6:])
     assert request_vote(simulation, member=MEMBER).called
     simulation.crash(MEMBER)
-    for neighbor in NEIGHBORS[:2]:
-        simulation.crash(neighbor)
-        node, prefix = simulation.nodes[neighbor], f"witness/peers/{MEMBER}"
-        node.disk |= {key: value for key, value in old_disks[neighbor].items() if key.startswith(prefix)}
-        simulation.restart(neighbor)
+    restore_witness_records(simulation, NEIGHBORS[:2], old_disks)
     restart_member(simulation, old_disks[MEMBER], NEIGHBORS[2:5])
     send_vote = request_vote(simulation, member=MEMBER)
     simulation.heal()
@@ -134,6 +138,27 @@ def test_holder_copy_from_after_a_reduced_check_is_detected():
     network.commit_inputs(session_id, NEIGHBORS[3:4])
     simulation.run_for(2)
     restart_member(simulation, copy, [])
+    engine = network.get_engine(MEMBER)
+    admission = engine.chain.sessions.states[bytes.fromhex(session_id)].admission
+    assert engine.services.vote_witnesses.is_state_lost(admission.slot_number)
+
+
+def test_holder_copy_is_detected_although_the_neighbors_with_its_record_are_absent():
+    """The record reaches 5 neighbors. Of those, 2 forget it and 3 miss the next check."""
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    simulation = network.simulation
+    session_id = network.open_session(())
+    simulation.run_for(3)
+    old_disks = {member: dict(simulation.nodes[member].disk) for member in (MEMBER, *NEIGHBORS[:2])}
+    for neighbor in NEIGHBORS[5:]:
+        simulation.crash(neighbor)
+    network.commit_inputs(session_id, NEIGHBORS[3:4])
+    simulation.run_for(3)
+    simulation.crash(MEMBER)
+    restore_witness_records(simulation, NEIGHBORS[:2], old_disks)
+    for neighbor in NEIGHBORS[5:]:
+        simulation.restart(neighbor)
+    restart_member(simulation, old_disks[MEMBER], NEIGHBORS[2:5])
     engine = network.get_engine(MEMBER)
     admission = engine.chain.sessions.states[bytes.fromhex(session_id)].admission
     assert engine.services.vote_witnesses.is_state_lost(admission.slot_number)

@@ -182,14 +182,15 @@ def test_first_process_votes_without_its_substitutes_and_a_later_one_does_not_re
     assert send_vote.call_count == 1
 
 
+@pytest.mark.parametrize("member", [copies.MEMBER, copies.WIDE_MEMBER])
 @pytest.mark.parametrize("seed", range(4))
-def test_running_copies_get_at_most_one_handover(seed):
+def test_running_copies_get_at_most_one_handover(seed, member):
     simulation, generator = Simulation(copies.MEMBER_COUNT, seed), random.Random(seed)
     simulation.run_for(2.5)
-    copies.delay_witness_frames(simulation, generator)
-    copy, successors = copies.create_copy(simulation, copies.MEMBER), [Mock(), Mock()]
+    copies.delay_witness_frames(simulation, generator, member)
+    copy, successors = copies.create_copy(simulation, member), [Mock(), Mock()]
     copy.start()
-    for node, successor in zip((copy, simulation.nodes[copies.MEMBER]), successors, strict=True):
+    for node, successor in zip((copy, simulation.nodes[member]), successors, strict=True):
         hand_over = partial(node.engine.services.vote_witnesses.hand_over, successor)
         for _ in range(8):
             simulation.call_later(2 * generator.random() ** 2, partial(node.execute, node.host, hand_over))

@@ -1,9 +1,18 @@
 """An intact node submits its owner's input to the session that replaces a lost one."""
 
+import json
+import shutil
+import time
+from unittest.mock import Mock
+
 import pytest
 
+from peermean.node.automation.resubmission import Resubmitter
+from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON
-from tests.alliance.support import run_alliance
+from peermean.statistics.spec import decode_spec
+from tests.alliance.support import create_document, run_alliance
+from tests.alliance.test_live_changes import kill_nodes, open_directory
 from tests.node.support import TIMEOUT_SECONDS, wait_until
 from tests.node.test_restore import restore_store
 
@@ -42,3 +51,62 @@ def test_replacement_of_a_lost_session_counts_the_last_requests_of_intact_member
         costs = [client.get_contribution(session_id).lanes[0].submitted_cost for client in resubmitters]
         assert costs == [2101, 2202, 2003, 2004, 2005]
         assert mode == "protected" or result.lanes[0].mean == sum(costs) / len(costs)
+
+
+@pytest.mark.parametrize("is_restored_after_refusal", [False, True])
+def test_file_copy_from_before_an_unwitnessed_withdrawal_submits_nothing(tmp_path, is_restored_after_refusal):
+    """No neighbor records a request of a node that has started with 3 of them absent."""
+    with run_alliance(tmp_path, node_count=16) as alliance:
+        nodes, clients, member = alliance.nodes, alliance.clients, 5
+        node, neighbors = nodes[member], open_directory(nodes[0]).load_latest_roster().neighbors[member]
+        absent_nodes = [nodes[index] for index in neighbors[-3:]]
+        lost_members = sorted(set(range(1, 16)) - {member}, key=neighbors.__contains__)[:8]
+        lost_id = alliance.announce_session("van")
+        alliance.submit_costs(lost_id)
+        kill_nodes([node, *absent_nodes])
+        copy_directory = shutil.copytree(node.state_directory, tmp_path / "copy")
+        alliance.cluster.start([node.name])
+        wait_until(lambda: clients[member].withdraw_input(lost_id) or True)
+        kill_nodes([node])
+        shutil.rmtree(node.state_directory)
+        shutil.copytree(copy_directory, node.state_directory)
+        alliance.cluster.start([item.name for item in absent_nodes])
+        if not is_restored_after_refusal:
+            alliance.cluster.start([node.name])
+        for index in lost_members:
+            alliance.replace_state(index)
+            alliance.cluster.start([nodes[index].name])
+            wait_until(lambda index=index: clients[index].get_node().state_loss)
+        (session_id,) = wait_until(lambda: set(list_open_ids(clients[0])) - {lost_id})
+        alliance.cluster.start()
+
+        wait_until(lambda: clients[member].get_session(lost_id).reason == LOST_SESSION_REASON)
+        clients[member].wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        time.sleep(5 * MAINTENANCE_INTERVAL_SECONDS)  # A resubmission would start in the first interval.
+        assert clients[member].get_node().state_loss is None
+        alliance.submit_costs(session_id, [index for index in range(16) if index != member])
+        assert node.name not in alliance.finish_session(session_id).counted
+        wait_until(lambda: "not_counted" in [alert.kind for alert in clients[member].list_alerts()])
+
+
+@pytest.mark.parametrize(
+    ("changes", "is_due"), [({"closes_at": 2_100_000_000}, True), ({"grace_seconds": 7}, False)]
+)
+def test_replacement_may_differ_only_in_its_deadline(changes, is_due):
+    document = create_document("van", closes_at=2_000_000_000)
+    documents = {"01": document, "02": document | changes}
+    fields = {"topic": "van", "period": "2027-01", "organizer": "a", "roster_version": 1}
+    infos = {
+        "01": Mock(id="01", reason=LOST_SESSION_REASON, **fields),
+        "02": Mock(id="02", status="open", **fields),
+    }
+    sessions = Mock(
+        get_session=infos.get,
+        get_spec=lambda key: decode_spec(json.dumps(documents[key]).encode()),
+        find_rows=lambda _: [Mock(id=bytes.fromhex(key), roster_version=1) for key in infos],
+        has_owner_request=lambda key: key == "01",
+    )
+    version = Mock()
+    version.engine.lifecycle.registry.unfinished = {bytes.fromhex("02")}
+    due_sessions = Resubmitter(Mock(versions=[version]), sessions, ()).list_due_sessions()
+    assert due_sessions == [("02", "01")] * is_due

@@ -2,10 +2,13 @@
 
 The owner has consented to exactly these terms, and was told that the input counts. Like a standing
 submission, the copy ranks below the owner's requests, and is not made if a lost disk may hide a withdrawal.
+An old disk can pass its check, because no request awaits the witnesses. So the holders must confirm it.
 """
 
 import contextlib
 from collections.abc import Container
+
+from msgspec.structs import replace
 
 from peermean.api.documents import SessionInfo
 from peermean.errors import NotFoundError, PeermeanError
@@ -13,7 +16,6 @@ from peermean.files.costs.submissions import ParsedFile
 from peermean.node.owner.inputs import AutomaticInput
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
-from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.spec import is_same_spec
 from peermean.storage.session_table import SessionFilter
@@ -70,13 +72,15 @@ class Resubmitter:
         return None
 
     def _is_replacement(self, session: SessionInfo, earlier: SessionInfo) -> bool:
-        is_lost = earlier.reason == LOST_SESSION_REASON and earlier.organizer == session.organizer
-        if not is_lost or session.topic in self._standing_topics:
+        if earlier.organizer != session.organizer or session.topic in self._standing_topics:
+            return False
+        if not self._sessions.is_lost_input_current(earlier.id):
             return False
         try:
             submission = self._sessions.get_submission(earlier.id)
         except NotFoundError:
             return False
         spec = self._sessions.get_spec(session.id)
-        is_same = is_same_spec(self._sessions.get_spec(earlier.id), spec)
+        # The organizer's node postpones `closes_at` after a late refusal.
+        is_same = is_same_spec(replace(self._sessions.get_spec(earlier.id), closes_at=spec.closes_at), spec)
         return is_same and spec.later_pass is None and bool(submission.present.any())

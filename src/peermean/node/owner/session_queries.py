@@ -92,6 +92,11 @@ class SessionQueries:
         """See `SubmissionStore.has_owner_request`."""
         return self._find_version(session_id).engine.owner.has_owner_request(session_id)
 
+    def is_lost_input_current(self, session_id: str) -> bool:
+        """See `SessionRecord.is_lost_input_current`."""
+        registry = self._find_version(session_id).engine.lifecycle.registry
+        return registry.read_required_record(bytes.fromhex(session_id)).is_lost_input_current
+
     def get_submission(self, session_id: str) -> Submission:
         submission = self._find_version(session_id).engine.owner.get_submission(session_id)
         if submission is None:

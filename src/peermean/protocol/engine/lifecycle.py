@@ -441,6 +441,7 @@ class SessionLifecycle:
             record.is_counted = record.exclusion_reason is None
         elif verified.refusal == LOST_SESSION_REASON:
             record.may_have_lost_input = self.chain.may_have_lost_input(record)
+            record.is_lost_input_current = self.chain.pipeline.entry.reader.is_disk_current(record.session_id)
         self.registry.finish_session(record, verified.refusal)
         self.outcomes.add_outcome(record, verified)
         self.repair.record_version(

@@ -75,6 +75,10 @@ class RegisterReader:
     def is_register_known(self, session_id: bytes) -> bool:
         return session_id in self._reads and self._reads[session_id].is_complete
 
+    def is_disk_current(self, session_id: bytes) -> bool:
+        """Return whether the holders have shown this process that the disk has the latest request."""
+        return self.is_register_known(session_id) and not self._writer.get_input(session_id).is_superseded
+
     def get_input_state(self, session_id: bytes) -> InputState:
         record, read = self._writer.get_input(session_id), self._reads.get(session_id)
         if read is not None and (not read.is_complete or read.promised > max(read.version, record.certified)):

@@ -305,6 +305,12 @@ class RollbackDetector:
         self._progress.joined_slot_number = max(self._progress.joined_slot_number, slot_number)
         self.record_action(call_unless_lost)
 
+    def record_action_of(self, other: "RollbackDetector") -> None:
+        """Like `record_action`, and an exposed disk abstains in the slots that `other` has recorded."""
+        joined_numbers = self._progress.joined_slot_number, other._progress.joined_slot_number
+        self._progress.joined_slot_number = max(joined_numbers)
+        self.record_action(None)
+
     def record_action(self, on_witnessed: Callback | None) -> None:
         """Expose every disk without the writes so far as old. That is certain once `on_witnessed` runs."""
         if self.is_key_replaced:

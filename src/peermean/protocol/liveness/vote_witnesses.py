@@ -88,6 +88,8 @@ class VoteWitnesses:
         if host.read(RESTORED_KEY) is not None:
             host.delete_prefix(_FULLY_CHECKED_KEY)
         self._is_fully_checked = host.read(_FULLY_CHECKED_KEY) is not None
+        self._is_wide_record_outdated = False
+        """Whether only the neighbors' detector has the latest call of `record_action`."""
         self._could_vote = False
         """The value of `can_vote` in the last round."""
         self._substitutes = {peer for detector in detectors[1:] for peer in detector.witnesses}
@@ -122,8 +124,8 @@ class VoteWitnesses:
     def record_action(self) -> None:
         """Expose every disk without the writes so far as old, without waiting for that."""
         self.detectors[0].record_action(None)
-        if self._has_wide_group and not self.detectors[0].is_checked:
-            self.detectors[-1].record_action(None)
+        self._is_wide_record_outdated = self._has_wide_group
+        self._update_wide_record()
 
     def mark_joined_slots_lost(self) -> None:
         """A process whose neighbors' check was open has stored its slots only in another group's record."""
@@ -184,6 +186,7 @@ class VoteWitnesses:
                 for detector in self.detectors[1:]:
                     if peer in detector.witnesses:
                         detector.handle_link_restored(peer)
+        self._update_wide_record()
         could_vote, self._could_vote = self._could_vote, self.can_vote
         if self._could_vote and not (could_vote or self.detectors[0].is_checked):
             self._on_ready()
@@ -207,6 +210,15 @@ class VoteWitnesses:
                 vote.send_vote()
             elif self._count_live_neighbors() < self.detectors[0].write_count:
                 self._ask_substitutes(vote)
+
+    def _update_wide_record(self) -> None:
+        """A reduced check can miss a record that has reached under 2F + 2 neighbors."""
+        neighbors = self.detectors[0]
+        if self._is_wide_record_outdated and (
+            not neighbors.is_checked or self._count_live_neighbors() < neighbors.write_count
+        ):
+            self._is_wide_record_outdated = False
+            self.detectors[-1].record_action_of(neighbors)
 
     def _passes_reduced_check(self) -> bool:
         neighbors = self.detectors[0]

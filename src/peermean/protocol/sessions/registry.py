@@ -70,6 +70,8 @@ class SessionRecord(msgspec.Struct):
     exclusion_reason: str | None = None
     may_have_lost_input: bool = False
     """Whether it was refused as lost, and may have had an input of this member that the disk lacks."""
+    is_lost_input_current: bool = False
+    """Whether it was refused as lost after its holders had confirmed that no request follows this disk's."""
     lost_at: float | None = None
     """For an own session with `closes_at`: since when it awaits loss confirmations, if it was open then."""
 
