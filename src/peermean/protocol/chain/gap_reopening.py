@@ -10,7 +10,7 @@ The chain therefore divides the confirmations into rounds (journal/forgotten-res
 3. Failing that, it requests a new round, which voids all confirmations. The chain decides either that round
    or the gap's confirmation first. A request needs no evidence, because a cheater can also refuse to confirm.
 4. A replaced disk may have signed, and forgotten the gap. So it follows rule 2 until it has caught up,
-   as does any disk before its check.
+   as does any disk before its check, unless under F + 1 neighbors are in the latest roster version.
    A decision that it has fetched until then may be a skipped one, which ends no session by itself.
 5. A confirmation lists the sessions that had an outcome by then. The chain never ends those, and one peer can
    supply the outcome. A second restore of the same backups can fetch that confirmation without the outcomes.
@@ -63,7 +63,7 @@ class GapReopening(Component):
         """The engine replaces it, so that the neighbors offer their evidence again."""
         self._on_request = on_request
         self._gap: Gap | None = None
-        self._has_caught_up = False
+        self._has_caught_up = self._was_disk_confirmed = False
         self._round_started_at_seconds = self._request_at_seconds = math.inf
         self._unchecked_slot_numbers: set[int] = set()
         """Those whose decision this process has got before it had caught up."""
@@ -131,10 +131,10 @@ class GapReopening(Component):
 
     def check_disk(self) -> bool:
         """Return whether this disk was not replaced, or has had its neighbors' decisions since."""
-        if not self._has_caught_up and self.has_all_decisions():
-            self._has_caught_up = True
-            if self._outcome_digests:
-                self.on_acceptance()
+        self._has_caught_up = self._has_caught_up or self.has_all_decisions()
+        was_confirmed, self._was_disk_confirmed = self._was_disk_confirmed, self._is_disk_confirmed()
+        if self._outcome_digests and self._was_disk_confirmed and not was_confirmed:
+            self.on_acceptance()
         return self._is_disk_current()
 
     def handle_round(self) -> None:
@@ -150,7 +150,16 @@ class GapReopening(Component):
 
     def _is_disk_confirmed(self) -> bool:
         """An unmarked copy of a disk is known to be replaced only after the witnesses' check."""
-        return self._has_caught_up or (self._is_disk_current() and self.services.rollback_detector.is_ready)
+        if self._has_caught_up:
+            return True
+        return self._is_disk_current() and (
+            self.services.rollback_detector.is_ready or self._count_active_neighbors() <= FAULT_BOUND
+        )
+
+    def _count_active_neighbors(self) -> int:
+        """Return how many neighbors are full members of the latest roster version."""
+        members, latest = self.services.roster.members, self.services.lineage.latest
+        return sum(latest.find_index(members[peer].name) is not None for peer in self.services.neighbors)
 
     def _handle_durable_round(self, gap: Gap | None) -> None:
         if _get_round_slot_number(gap) != _get_round_slot_number(self._gap):
