@@ -9,7 +9,8 @@ from tests.alliance.test_periods_across_versions import create_node, run_new_nod
 from tests.node.support import wait_until
 
 
-def test_result_that_one_neighbor_has_kept_is_not_fetched(tmp_path):
+def fetch_forgotten_result(tmp_path, is_refusal_reachable):
+    """Return the sessions that a replaced key fetches. One neighbor has the result, and 7 the refusal."""
     with run_alliance(tmp_path, node_count=9) as alliance:
         *others, previous = alliance.nodes
         alliance.submit_costs(session_id := alliance.announce_session("van"))
@@ -32,9 +33,15 @@ def test_result_that_one_neighbor_has_kept_is_not_fetched(tmp_path):
             alliance.replace_state(1, tmp_path / "result.db")
             alliance.cluster.start([others[1].name])
             assert wait_until(lambda: alliance.clients[1].get_session(session_id)).status == "done"
+            if not is_refusal_reachable:
+                kill_nodes([node for node in others if node is not others[1]])
 
             def fetch_listed_results():
                 results = client.fetch_earlier_results()
                 return results if results.fetched_count or results.unavailable_count else None
 
-            assert wait_until(fetch_listed_results).sessions == []
+            return wait_until(fetch_listed_results).sessions
+
+
+def test_result_that_one_neighbor_has_kept_is_not_fetched(tmp_path):
+    assert fetch_forgotten_result(tmp_path, is_refusal_reachable=True) == []

@@ -2,6 +2,7 @@
 
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.protocol.sessions.outcome import verify_outcome
+from tests.alliance.test_forgotten_earlier_results import fetch_forgotten_result
 from tests.faults.test_failed_openings import withhold_result_certificate
 from tests.faults.test_forgotten_results import (
     CHEATER,
@@ -47,3 +48,8 @@ def test_session_with_a_withheld_result_certificate_is_not_refused(is_manifest_k
 @parametrize_trigger("is_file_copy", False, True, "an unmarked copy follows a replayed slot before its check")
 def test_member_on_an_old_disk_does_not_finish_a_forgotten_slot(is_file_copy):
     assert len(replay_forgotten_cancellation(is_file_copy)) == 1
+
+
+@parametrize_trigger("is_refusal_reachable", True, False, "only a neighbor's refusal disputes a result")
+def test_fetch_earlier_takes_no_result_of_a_refused_session(tmp_path, is_refusal_reachable):
+    assert fetch_forgotten_result(tmp_path, is_refusal_reachable) == []
