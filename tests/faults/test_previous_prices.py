@@ -192,3 +192,18 @@ def test_replay_gives_the_substitutes_of_a_random_topic():
         assert failed_checks == []
         compared_count += np.isfinite(expected).sum()
     assert compared_count >= 10
+
+
+def test_replay_gives_a_price_that_was_withheld_as_unstable():
+    topic, costs = SimulatedTopic(seed=1), np.array([4000] * 5 + [300])
+    lanes = [LaneSpec(f"L{index}", 100, 20_000) for index in range(6)]
+    budget = Constraint({item.lane: 1 for item in lanes}, max=19_700)
+    spec = replace(
+        SPEC, lanes=lanes, mode="protected", objective=Objective("quadratic", constraints=(budget,))
+    )
+    first, *_ = topic.run_session(spec, costs, np.ones(6, bool))
+    assert first["lanes"][5]["withheld_reason"] == "unstable_price"
+    second, substitutes, _ = topic.run_session(spec, costs, np.arange(6) < 5)
+    expected = first["protections"]["substitute_prices"]["L5"]
+    assert substitutes[5] / SPEC.scale == pytest.approx(expected)
+    assert second["protections"]["substitute_prices"]["L5"] == pytest.approx(expected)
