@@ -377,8 +377,9 @@ class InputService(SessionQueries):
                 version = self._find_version(row.id.hex())
                 submissions = version.engine.lifecycle.submissions
                 record = version.engine.lifecycle.registry.read_required_record(row.id)
-                if self._may_precede_loss(row.id.hex()) and (
-                    submissions.is_discarded(record) or not submissions.has_owner_request(record)
+                if record.is_request_superseded or (
+                    self._may_precede_loss(row.id.hex())
+                    and (submissions.is_discarded(record) or not submissions.has_owner_request(record))
                 ):
                     raise ConflictError(
                         f"it is paused because this node lost state, and the input to session {row.id.hex()} "

@@ -442,11 +442,11 @@ class SessionLifecycle:
         elif verified.refusal == LOST_SESSION_REASON:
             record.may_have_lost_input = self.chain.may_have_lost_input(record)
             record.is_lost_input_current = self.chain.pipeline.entry.reader.is_disk_current(record.session_id)
+        own_input = self.chain.pipeline.entry.get_input(record.session_id)
+        record.is_request_superseded = own_input.is_superseded
         self.registry.finish_session(record, verified.refusal)
         self.outcomes.add_outcome(record, verified)
-        self.repair.record_version(
-            record, self.chain.pipeline.entry.get_input(record.session_id).certified.digest
-        )
+        self.repair.record_version(record, own_input.certified.digest)
         self.chain.inputs.finish_session(record)  # Before the outcome settles the locks.
         self._settle_outcome(record, verified, part)
         self._deadlines.remove_session(record.session_id)

@@ -72,6 +72,8 @@ class SessionRecord(msgspec.Struct):
     """Whether it was refused as lost, and may have had an input of this member that the disk lacks."""
     is_lost_input_current: bool = False
     """Whether it was refused as lost after its holders had confirmed that no request follows this disk's."""
+    is_request_superseded: bool = False
+    """Whether it ended after its holders had shown a request of this member that the disk lacks."""
     lost_at: float | None = None
     """For an own session with `closes_at`: since when it awaits loss confirmations, if it was open then."""
 
