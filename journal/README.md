@@ -29,7 +29,7 @@ A superseded entry names its replacement in its first line.
 | [dissemination](dissemination.md) | Broadcasts and votes use standing links instead of direct ones | In part |
 | [clock](clock.md) | Timeouts follow measured round trips, instead of a clock that load suspends | |
 | [rollback](rollback.md) | A counter at 5 neighbors exposes an old or empty disk | In part |
-| [fencing](fencing.md) | The disk check fences earlier processes; a start of everybody keeps its limit of 15% absent | |
+| [fencing](fencing.md) | The disk check fences earlier processes | In part |
 | [mass-faults](mass-faults.md) | A retry reuses the failed slot's layout, and a restarted coordinator waits for the others | In part |
 | [grace-period](grace-period.md) | The last attempt is repeated, for at most 30 s, if it misses a live member for the first time | Yes |
 | [late-outage](late-outage.md) | An outage around the manifest makes a large batch wait; the coordinator retries if it sees one | Yes |
@@ -55,6 +55,10 @@ A superseded entry names its replacement in its first line.
 | [light-members](light-members.md) | Members without a node: gateways, what they verify, and their limits | |
 | [lost-sessions](lost-sessions.md) | A session in which too many holders abstain is refused and announced again, once every member has confirmed that it has no result | |
 | [slot-skips](slot-skips.md) | A chain whose voters have lost their disks skips to an unused slot, and renews the roster | |
+| [forgotten-results](forgotten-results.md) | After a joint restore, honest nodes agree on a result that only a cheater has kept, but its copy still verifies | |
+| [wide-witness-groups](wide-witness-groups.md) | A vote needs 6 neighbors or most members within two hops, so a joint start tolerates 22% absent at most sizes | |
+| [indistinguishable-runs](indistinguishable-runs.md) | Which faults of copies and upgrades no rule removes, and which are trade-offs | |
+| [interrupted-periods](interrupted-periods.md) | Unlocking the period of a session that an upgrade interrupted would reveal inputs | |
 | [lost-shares](lost-shares.md) | A holder recovers a share from 36 others, under blindings | |
 | [version-floors](version-floors.md) | Holders delete versions below a signed floor, instead of counting them for a lifetime | |
 | [repeated-frames](repeated-frames.md) | A repeat waits for a receipt of the previous copy | |
@@ -81,6 +85,8 @@ A superseded entry names its replacement in its first line.
 | [linked-costs](linked-costs.md) | Private costs that link a member's lanes take several passes, each an ordinary session | |
 | [price-targets](price-targets.md) | The price targets that were still missed: one liar on split lanes, margins of linked lanes, weighted prices, and lost profit with liars | |
 | [steering](steering.md) | Trims that depend only on the count bound one member's shift of a mean; unstable prices are withheld | |
+| [open-leaks](open-leaks.md) | Failed attempts and arguments for the leaks that stay open | |
+| [thin-lanes](thin-lanes.md) | More omissions and dummy contributors both fail to hide who serves a lane with 5 to 9 carriers | |
 | [omitted-members](omitted-members.md) | The bounds for two liars allow for omitted members | |
 | [price-check](price-check.md) | Rounding counts against a coordinator's prices, and the tolerances follow the prices | |
 | [approved-terms](approved-terms.md) | Changed limits and markets read an input only after its owner has approved them | |
@@ -110,6 +116,7 @@ A superseded entry names its replacement in its first line.
 | [request-order](request-order.md) | A request has an earliest and a latest start, and an unknown order gives 409 | |
 | [standing-provenance](standing-provenance.md) | A standing rule submits only a file whose period and rows it knows | |
 | [whole-file-accounting](whole-file-accounting.md) | Each part of a file is used, harmless, dismissed, or named in an error | |
+| [second-meanings](second-meanings.md) | Which misread files have the same bytes as valid ones | |
 
 ## Speed
 
@@ -183,5 +190,8 @@ A superseded entry names its replacement in its first line.
 | [release-review](release-review.md) | A model-made review of the last changes of 0.5.0: three fixed faults, closes without the certificate flood, and the changed tests | |
 | [sharded-cheaters](sharded-cheaters.md) | Each strategy against the sharded engine, its defense and its delay; what `observations` may name | |
 | [bug-hunt-after-0.5.0](bug-hunt-after-0.5.0.md) | Models tested 0.5.0 and its first fixes: 22 new faults, and a gap in every group of fixes | |
+| [second-bug-hunt](second-bug-hunt.md) | Finds in the faster code, and in the fixes that followed | |
+| [recovery-sweep](recovery-sweep.md) | The fault sweep draws backups, moves, restores and amendments | |
+| [simulated-year](simulated-year.md) | A year of roster changes in the simulator | |
 | [second-reading-after-0.5.0](second-reading-after-0.5.0.md) | Model-made verdicts on whether the changed tests are as strict | |
 | [speed-review-after-0.5.0](speed-review-after-0.5.0.md) | A model attacked the later speed changes: an organizer could block announcements, but no wrong sum | |

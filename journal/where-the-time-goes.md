@@ -116,3 +116,18 @@ A session cost 477 ms per node, so the series needs 62% of the cores before the 
 
 The wide witness groups, the pacing's new condition and the repeated entries ran only on small alliances. A wide group has its full size only from about 200 members on, and every node checks its disk with it at the start.
 Earlier fixes had regressions that showed only at 1,000 nodes. So the burst runs once before and once after them, on the same 32 machines.
+
+`benchmarks.burst --runs 40,40,1,40:paused-share=0.2 --seed 31`, first at 6b415d3b and then at a610952c. **One run each, so differences of a tenth may be noise.** These machines were faster than those above.
+Both started in 9.4 s, refused no session, passed every check and counted every acknowledged input.
+
+| Before; after | New topics | Burst | One session | 20% paused |
+|---|---|---|---|---|
+| p99 from close to result, s | 1.68; 1.80 | 1.27; 1.32 | 0.57; 0.60 | 2.08; 1.41 |
+| p99 of the acknowledgements, s | 10.2; 11.6 | 7.4; 8.9 | 3.9; 3.2 | 11.6; 13.8 |
+| The same in the rush, s | 0.94; 1.87 | 0.60; 0.63 | 0.25; 0.17 | 3.4; 3.3 |
+| First submission to result, s | 24.5; 24.9 | 16.1; 16.5 | 7.5; 5.7 | 20.4; 28.5 |
+| CPU per node and session, ms | 99; 106 | 74; 80 | 897; 860 | 82; 90 |
+| MB sent per node and session | 1.21; 1.21 | 0.57; 0.57 | 2.13; 2.10 | 0.68; 0.71 |
+| Answers 503 from running nodes | 0; 0 | 0; 0 | 0; 0 | 0; 40 |
+
+All three bursts took 8 to 9% more CPU, and their slowest acknowledgements 14 to 21% longer. That was not traced. The repairs after 6b415d3b did not run on 1,000 nodes.
