@@ -19,3 +19,7 @@ A script with 2 or 3 restores of backups of any age and of empty disks found no 
 - Each decision after a gap has those ranges.
 - A recovered session that shares its sequence number with another one has no such protection.
 - Two restores can each leave a session with a forgotten certificate. A cheater that has one can give it to a member without the recovered one.
+
+`tests/open_bugs/test_repeated_restores.py` shows the last two in the simulator. With a reused sequence number, eight members refuse the session that the ninth has as `done`.
+Two runs on 9 node processes reused the number after a restore from file copies, and kept the result.
+Listing the finished forks by ID in the confirmation would cover that test, but not a fork that is consumed before the gap or announced after the confirmation. It was not built.
