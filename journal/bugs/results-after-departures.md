@@ -9,3 +9,4 @@
 - **Open.** The owner must run the command.
 - **Tests.** `tests/alliance/test_results_after_departures.py` and `tests/open_bugs/test_unshared_results.py`.
 - **Repair.** A model that retested the fix showed that an unfinished own record hid the fetched copy from reports. The index now omits that record.
+- **`--rosters`.** A model that tested that change on node processes got exit 4 for a later member, which lacks the first versions. The command now stops at the member's first one (`tests/alliance/test_earlier_rosters.py`).

@@ -17,8 +17,11 @@ from peermean.node.owner.earlier_results import EarlierResultExchange
 from peermean.node.runtime.peer_requests import RosterRequest
 from peermean.protocol.core.frames import encode
 from tests.alliance.support import run_alliance
+from tests.alliance.test_live_changes import install_roster
+from tests.alliance.test_periods_across_versions import create_node, run_new_nodes
 from tests.alliance.test_roster_changes import FIRST, SECOND, adopt_draft
 from tests.cli.support import run_command
+from tests.node.support import wait_until
 
 THIRD = adopt_draft(create_next_draft(SECOND, RosterChanges(expelled=["m09"])), SECOND)
 OWN_NAME = "m24"
@@ -72,3 +75,18 @@ def test_written_rosters_include_the_versions_without_results(tmp_path):
         config_file = Path(alliance.nodes[5].config_file)
         run_command("session", "fetch-earlier", "--rosters", output_directory, "--config", config_file)
     assert [roster.version for roster in load_roster_directory(output_directory)] == [1, 2, 3]
+
+
+def test_later_member_writes_its_own_rosters_without_shared_results(tmp_path):
+    with run_alliance(tmp_path / "cluster") as alliance:
+        node, request = create_node(alliance, tmp_path, "later")
+        roster = alliance.assemble_amendment("share_earlier_results=false", added=[request])
+        with run_new_nodes(roster, [node], alliance.nodes), node.create_client() as client:
+            install_roster([*alliance.nodes, node], alliance.assemble_amendment("exposure_budget=61"))
+            wait_until(lambda: client.get_node().rosters[-1].version == 3)
+            wait_until(client.fetch_earlier_results)
+            (output_directory := tmp_path / "fetched").mkdir()
+            run_command(
+                "session", "fetch-earlier", "--rosters", output_directory, "--config", node.config_file
+            )
+    assert [roster.version for roster in load_roster_directory(output_directory)] == [2, 3]

@@ -1,5 +1,6 @@
 """`peermean session`: an organizer's turnout and schedules, and a new member's earlier results."""
 
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, Literal
@@ -18,6 +19,7 @@ from peermean.cli.common import (
 from peermean.cli.sessions import SHORT_ID_LENGTH, SessionArgument, resolve_session_id
 from peermean.client import Client
 from peermean.documents import save_document
+from peermean.errors import NotFoundError
 
 
 def show_turnout(
@@ -109,9 +111,10 @@ def fetch_earlier_results(
             from peermean.membership.roster_directory import get_roster_path
 
             # A node that watches the directory must never see a gap, so the chain grows downward.
-            for version in range(client.get_node().rosters[-1].version, 0, -1):
-                document = msgspec.json.decode(client.get_roster(version), type=RosterDocument)
-                save_document(document, get_roster_path(output_directory, version))
+            with suppress(NotFoundError):  # Without `share_earlier_results`, a later member lacks the first.
+                for version in range(client.get_node().rosters[-1].version, 0, -1):
+                    document = msgspec.json.decode(client.get_roster(version), type=RosterDocument)
+                    save_document(document, get_roster_path(output_directory, version))
     if as_json:
         print_json(results)
         return
