@@ -21,6 +21,7 @@ from peermean.light.state_copies import OLD_COPY_WARNING, record_request
 from peermean.light.store import LightStore
 from peermean.membership.identity import Identity
 from peermean.membership.roster_directory import load_latest_roster
+from peermean.network.tls import VERSION_MISMATCH_MESSAGE
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
 from tests.alliance.test_live_changes import wait_for_version
 from tests.cli.support import run_command
@@ -120,6 +121,15 @@ def test_commands_need_no_node_and_no_module_of_unix(cluster, tmp_path):
     assert "light member" in run_command(
         "session", "close", session_id, *first, expected_code=ExitCode.FORBIDDEN
     )
+
+
+def test_client_reports_gateways_of_another_protocol_version(cluster, monkeypatch):
+    monkeypatch.setattr("peermean.network.tls.GUEST_PROTOCOL", "peermean-guest/1")
+    with (
+        Client.from_config(Path(cluster.light_members[0].config_file)) as client,
+        pytest.raises(UnavailableError, match=VERSION_MISMATCH_MESSAGE),
+    ):
+        client.list_sessions()
 
 
 def test_client_passes_paused_gateways_and_keeps_its_locks_after_a_lost_disk(cluster):

@@ -49,6 +49,8 @@ class Gateways:
     def __init__(self, identity: Identity, on_segments: Callable[[str, bytes, list[bytes]], None]) -> None:
         self.refusing_names: set[str] = set()
         """The nodes that have refused this member's key, and have sent nothing since."""
+        self.last_failure = ""
+        """Why the most recent failed connection has ended, such as another protocol version."""
         self._on_segments = on_segments
         self._identity, self._context = identity, create_light_context(identity)
         self._connections: dict[tuple[str | None, bytes], _Connection] = {}
@@ -164,8 +166,8 @@ class Gateways:
                     writing.cancel()
         except ForbiddenError:
             self.refusing_names.add(gateway.name)
-        except (UnavailableError, ProtocolViolationError):
-            pass
+        except (UnavailableError, ProtocolViolationError) as error:
+            self.last_failure = str(error)
         finally:
             connection.is_closed = True
             for future in connection.replies.values():

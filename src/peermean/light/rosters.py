@@ -83,9 +83,10 @@ class LightRosters:
             return
         if sum(item.name in self._gateways.refusing_names for item in self.list_gateways()) > FAULT_BOUND:
             raise self._create_refusal_error()
+        failure = self._gateways.last_failure and f" (last failure: {self._gateways.last_failure})"
         raise UnavailableError(
             f"{answer_count} of this member's {len(gateways)} gateways answered, expected {FAULT_BOUND + 1}; "
-            "check the network connection, and retry"
+            f"check the network connection, and retry{failure}"
         )
 
     @property
