@@ -460,7 +460,7 @@ The figures are those of the 1,000 nodes.
 | `closes_at`, cancellations, `grace_seconds`, and a member's view of its exclusion | Held | Every wave has probes for them |
 | After a lost disk, a topic's earlier sessions count toward the exposure budget | **Violated** on one member | Below |
 | Bands come from the topic's newest result | **Violated** in the simulator | Below |
-| After a joint restore, the sessions since the backups are refused, or get an intact node's result | **Violated** in the simulator | [Open](lost-sessions.md#open-a-new-session-before-an-intact-node-returns) |
+| After a joint restore, the sessions since the backups are refused, or get an intact node's result | **Violated** in the simulator | [Open](lost-sessions.md#a-new-session-before-an-intact-node-returns) |
 
 | Finding | Found by | Fix |
 |---|---|---|
@@ -535,7 +535,7 @@ Seed 401 of `fault_load` and seeds 41 to 43 of `light_faults` ran before the las
 | No period or exact data counts twice | Held | 694 repeats were rejected |
 | `closes_at`, cancellations, `grace_seconds`, the exposure count, the bands' origin, and a member's view of its exclusion | Held | Their checks ran on every record |
 
-The fault after [a joint restore](lost-sessions.md#open-a-new-session-before-an-intact-node-returns) is still open. No load here restores that many disks.
+The fault after [a joint restore](lost-sessions.md#a-new-session-before-an-intact-node-returns) is still open. No load here restores that many disks.
 
 One timeout was [reverted](speed-close.md) after these runs. At d2a7ed88, a further `fault_load` on 32 nodes (seed 601, 82 sessions) and `light_faults` (seed 61) had no violation.
 

@@ -27,7 +27,8 @@ A new model read each group of fixes, tried to break it, and repaired what it fo
 | Rosters and light members | WH1: an expelled organizer's session stayed open. WH2: a withdrawn proposal applied. WH3 to WH6 |
 | Entries | WI1: staggered retries take twice as long, which remains. WI2: failed withdrawals still stopped a rule |
 | Witness groups and resubmission | WJ1: a withdrawn input was resubmitted. WJ2, WJ3. WJ4: the same for a standing rule, in part open |
-| The repairs of joint restores | WK1: a node that was merely off never got a result |
+| The repairs of joint restores | WK1: a node that was merely off never got a result. WK2: the same for an empty disk, open |
+| Promoted members, `fetch-earlier`, large proposals | WL1, WL3: two errors of commands. WL2: a promoted member's node stays locked, open |
 
 Only the repairs of joint restores had a further tester. The others were checked by their finders' scripts and tests.
 
@@ -43,4 +44,7 @@ Only the repairs of joint restores had a further tester. The others were checked
 - With an `fsync` of 2 s on all nodes, one of three sessions got no input in 110 s.
 - Over 64 profit sessions overflow the cache of their progress.
 - A restored light member is charged twice for one session.
+- An expelled light member's name that returns as a full member seems to be admitted to its old sessions.
+- In a load run that restored all 9 nodes, one session had two different reasons for its refusal. The record was not kept.
+- With 4 or 5 of 12 disks emptied and one node off, some of those nodes were not ready after 90 s.
 - aiohttp logged a write to a closed transport, twice, probably at a shutdown.

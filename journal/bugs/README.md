@@ -184,6 +184,7 @@
 | [light-request-to-finished-session](light-request-to-finished-session.md) | One `submit-many` made every later command of a light member crash |
 | [light-session-list](light-session-list.md) | A light member's list omitted sessions, and misdated them |
 | [light-sessions-after-growth](light-sessions-after-growth.md) | A light member lost its earlier sessions when the alliance grew |
+| [light-version-mismatch](light-version-mismatch.md) | A light member was not told of another protocol version |
 | [linked-curve-prices](linked-curve-prices.md) | A tight budget gave linked prices from curves that were 36% off |
 | [linked-prices-steered](linked-prices-steered.md) | One member steered prices through a budget |
 | [live-version1-store](live-version1-store.md) | The upgrade discarded the input of a live store of 0.1.0 |

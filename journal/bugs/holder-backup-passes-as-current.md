@@ -14,3 +14,4 @@
   | Awaited witnesses | 40,889 | 18,156 | 341 |
 
 - **Test.** `tests/faults/test_holder_backups.py`, whose immediate stop fails without the fix. `tests/open_bugs/test_copies.py` has the open case.
+- **Cost.** A submission has 3% more frames.

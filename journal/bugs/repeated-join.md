@@ -4,3 +4,4 @@
 - **Cause.** Only the first run writes the configuration.
 - **Fix.** Another `--listen-address` or `--api-address` is reported, with the file to edit. Rewriting it would lose the operator's comments, and an error broke a test that repeats `join` with a new port.
 - **Test.** `tests/alliance/test_repeated_join.py`.
+- **Cost.** None is known; it was not measured.

@@ -4,3 +4,4 @@
 - **Cause.** The request was verified only with the key in the session's version.
 - **Fix.** Any later key of the member is valid too.
 - **Test.** `test_new_key_requests_the_admission_of_an_older_session`.
+- **Cost.** None is known; it was not measured.
