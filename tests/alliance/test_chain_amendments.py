@@ -152,7 +152,12 @@ def test_suspended_members_stay_connected_until_their_session_has_ended(tmp_path
 def test_one_neighbor_with_the_newest_roster_restores_it_on_all_others(tmp_path):
     with run_alliance(tmp_path, node_count=9, late_indexes=range(8)) as alliance:
         session_id = repeat_period_without_the_newest_version(alliance)
-        wait_for_version(alliance.nodes, 2)
+        # After so many lost disks, the announcement renews version 2.
+        wait_for_version(alliance.nodes, alliance.clients[0].get_session(session_id).roster_version)
+        intact_rosters = alliance.clients[8].get_node().rosters
+        assert [client.get_node().rosters for client in alliance.clients] == [intact_rosters] * 9
+        for node in alliance.nodes:
+            assert open_directory(node).load_latest_roster().policy.session_policy.exposure_budget == 61
         with pytest.raises(ConflictError, match="already have a submission in session"):
             alliance.submit_cost(session_id, 5)
 
