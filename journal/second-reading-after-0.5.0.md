@@ -81,3 +81,27 @@ The same model read whether one organizer or member can prolong either wait. It 
 
 - **Admissions.** Only a decision starts a pause, of at most 8 round trips, and a coordinator pauses once per slot. Announcements do not restart it. Admitted sessions lead the agenda, so a flood cannot displace the manifest that ends a pause, and organizers take turns. One organizer with a stream of announcements can make every other admission wait for a pause.
 - **Joint closes.** Each freeze can extend the gap, but not beyond 5 round trips after the first held session, or 0.5 s after the previous batch of a series. All held sessions leave together, so the batches that they await only age, and stop counting after 24 round trips.
+
+## The changes from a610952c to 3309f81d
+
+This part is model-made too, by a model that wrote none of these changes and ran no test. It read each removed or changed line in `tests/`, `testing/` and `benchmarks/`. For most deleted expected failures it only matched the name of a passing test.
+
+| Weaker | What was lost |
+|---|---|
+| A damaged later record of the log | The expected failure now damages the first record. The passing test demands only the *earlier* values, so the loss of later writes, which the README lists, has no expected failure |
+| A member closes a lane with a distant substitute | The deleted expected failure demanded that the *closed* lane's budget gives no price, or one within 5%. Its replacement withholds the prices while the lane is *open*. A member can still choose between no price and the substitute's, and no expected failure has that |
+| A member that never upgrades from 0.4.0 | The limit is 615 s instead of 45 s, the cost of counting late inputs. Three tests keep their limits only by patching `MAX_MIGRATION_SECONDS` to 30 s. No expected failure has the released limit |
+| One neighbor restores the newest roster on 8 emptied disks | The old expectation, version 2, was outdated: the renewal is what keeps an absent member's result. Equal roster IDs and the policy of version 2 exclude a fork. But the version comes from the product, so repeated renewals would pass; it should be 3 |
+| `repeat_period_without_the_newest_version` | Its docstring promises a session of version 1, which nothing asserts. After 6 or 8 emptied disks the announcement can now be in a renewal, so its tests may miss that case |
+| The example `quadratic_prices` | Its workload changed to a stable price. It now runs once, so the earlier verdict on the examples no longer applies |
+| `benchmarks.overload` | Its defaults are lighter: 9 members instead of 16, 30 ms instead of 40, and up to 1.6 sessions a second instead of 4. It has no limit, and the defaults now match [its entry](overload.md) |
+
+| As strict | Reason |
+|---|---|
+| Two tests of lost sessions use file copies | Disks that are lost in turn no longer await an absent member. `test_lost_session_ends_while_a_member_is_absent` keeps that workload |
+| The tunnel pauses another relay | It is now the one with the last large segment |
+| The witnesses' tests select another member | That member has the substitute groups that they test. The tests of copies add one with a wide group, with only its neighbors cheating |
+| The other deleted or narrowed expected failures | Each has a passing test. The bound on linked prices keeps its seed, workload and limit of 4 |
+| A late repeat, the repeat's model, the doctor without a temporary directory, a first period's limits, two digests | They follow the behavior |
+
+The fault runs' checker is stricter: it demands an input after a rejected withdrawal, and derives `unstable_price`. It still accepts that reason on any linked lane, and takes such a lane's substitute from the outcome.
