@@ -153,7 +153,7 @@ def test_one_neighbor_with_the_newest_roster_restores_it_on_all_others(tmp_path)
     with run_alliance(tmp_path, node_count=9, late_indexes=range(8)) as alliance:
         session_id = repeat_period_without_the_newest_version(alliance)
         # After so many lost disks, the announcement renews version 2.
-        wait_for_version(alliance.nodes, alliance.clients[0].get_session(session_id).roster_version)
+        wait_for_version(alliance.nodes, 3)
         intact_rosters = alliance.clients[8].get_node().rosters
         assert [client.get_node().rosters for client in alliance.clients] == [intact_rosters] * 9
         for node in alliance.nodes:
