@@ -47,6 +47,7 @@ SETTING_DESCRIPTIONS = {
     "mass_fault_seconds": "its duration",
     "grace_seconds": "the grace period of one probe per wave",
     "amendments": "this many policy changes each start a new chain, at even intervals during the waves",
+    "moves": "per wave, this many nodes restart from their own `node backup` while its sessions are open",
     "sessions": "per burst",
     "wave_seconds": "from one wave's announcements to the next one's",
     "open_seconds": "from a wave's announcements to its close",

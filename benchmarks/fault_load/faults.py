@@ -34,6 +34,10 @@ RUNNING_COPY = "running-copy"
 RUNNING_COPY_SHARE = 0.003
 RUNNING_COPY_OFFSETS_SECONDS = (-5.0, 8.0)
 """Its start and end, from the close."""
+MOVE = "move"
+"""The node stops, and starts in a new state directory with only its `node backup`. That is no disk loss."""
+MOVE_START_SHARES = (0.25, 0.75)
+"""Moves start at even intervals within these shares of `open_seconds`."""
 ORGANIZER_OUTAGE = "organizer-off"
 ORGANIZER_OUTAGE_MARGIN_SECONDS = 5.0
 """The scheduling organizer stops this long before `closes_at`, and starts this long before the next wave."""
@@ -101,7 +105,22 @@ def plan_faults(settings: Settings, plan: ClusterPlan) -> list[Fault]:
         times = settings.get_close_seconds(wave) + PROBE_DELAY_SECONDS, (wave + 1) * settings.wave_seconds
         start_seconds, end_seconds = (seconds - ORGANIZER_OUTAGE_MARGIN_SECONDS for seconds in times)
         faults.append(Fault(start_seconds, end_seconds, settings.scheduling_organizer, ORGANIZER_OUTAGE))
-    return sorted(faults)
+    return sorted(faults + _plan_moves(settings, plan, damaged_members))
+
+
+def _plan_moves(settings: Settings, plan: ClusterPlan, damaged_members: list[int]) -> list[Fault]:
+    """Move only members that never lose a disk, so that the check excuses no lost input or status."""
+    generator = random.Random(f"moves {settings.seed}")
+    excluded_members = {*plan.strategies, *damaged_members, settings.scheduling_organizer}
+    candidates = sorted(set(range(plan.node_count)) - excluded_members)
+    first_share, last_share = MOVE_START_SHARES
+    moves = []
+    for wave in range(settings.waves):
+        for index, member in enumerate(generator.sample(candidates, settings.moves)):
+            share = first_share + (last_share - first_share) * index / settings.moves
+            start_seconds = wave * settings.wave_seconds + share * settings.open_seconds
+            moves.append(Fault(start_seconds, settings.get_close_seconds(wave), member, MOVE))
+    return moves
 
 
 def _sustain_pause(settings: Settings, plan: ClusterPlan, wave: int, faults: list[Fault]) -> list[Fault]:

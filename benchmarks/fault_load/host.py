@@ -7,6 +7,7 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import sys
 from collections.abc import Collection
 from pathlib import Path
@@ -17,11 +18,18 @@ import msgspec
 from benchmarks.fault_load import record
 from benchmarks.fault_load.client import HostContext, Owner
 from benchmarks.fault_load.cut_off import CUT_OFF_SIGNAL, RECONNECT_SIGNAL
-from benchmarks.fault_load.faults import CUT_OFF, RUNNING_COPY, Fault, get_faults_end_seconds, plan_faults
+from benchmarks.fault_load.faults import (
+    CUT_OFF,
+    MOVE,
+    RUNNING_COPY,
+    Fault,
+    get_faults_end_seconds,
+    plan_faults,
+)
 from peermean.api.config import load_config, save_config
 from peermean.cluster.nodes import ClusterNode
 from peermean.cluster.plan import LOOPBACK_HOST
-from peermean.cluster.processes import Cluster
+from peermean.cluster.processes import STOP_TIMEOUT_SECONDS, Cluster
 from peermean.errors import UnavailableError
 
 PROCESS_POLL_SECONDS = 0.05
@@ -67,7 +75,7 @@ class NodeDriver:
         self._recorder = context.recorder
         self._backup_directory = Path(f"{node.state_directory}.backup")
         shutil.rmtree(self._backup_directory, ignore_errors=True)  # A power loss may have damaged it.
-        self._is_copied = False
+        self._is_copied = self._is_process_expected = False
         self._log_offset = self._log_error_count = 0
         self._start_owner()
 
@@ -77,11 +85,14 @@ class NodeDriver:
         faults = [fault for fault in faults if fault.end_seconds > self._recorder.get_seconds()]
         if self._node.get_running_pid() is None:
             await self._launch_node()
+        self._is_process_expected = True
         next_starts = [fault.start_seconds for fault in faults[1:]] + [math.inf]
         for fault, next_start_seconds in zip(faults, next_starts, strict=False):
             await self._sleep_until(fault.start_seconds)
             if fault.kind == "backup":
                 await self._back_up_disk()
+            elif fault.kind == MOVE:
+                await self._move_node()
             elif fault.kind == RUNNING_COPY:
                 await self._run_copy(min(fault.end_seconds, next_start_seconds))
             elif fault.kind.startswith("pause") or fault.kind == CUT_OFF:
@@ -100,7 +111,7 @@ class NodeDriver:
         self._poller.cancel()
 
     def record_errors(self) -> None:
-        self._check_process()
+        self.check_process()
         if not self.has_all_answers:
             self._recorder.write_event(record.NodeError(self._member, "answers are missing at the timeout"))
         self.record_log_errors()
@@ -121,8 +132,9 @@ class NodeDriver:
         self._owner = Owner(self._context, self._member)
         self._poller = self._tasks.create_task(self._owner.poll_continuously())
 
-    def _check_process(self) -> None:
-        if self._node.get_running_pid() is None:
+    def check_process(self) -> None:
+        if self._is_process_expected and self._node.get_running_pid() is None:
+            self._is_process_expected = False
             self._recorder.write_event(record.NodeError(self._member, "the process exited without a fault"))
 
     async def _interrupt_node(self, kind: str, end_seconds: float) -> None:
@@ -182,12 +194,9 @@ class NodeDriver:
         self._start_owner()
 
     async def _restart_node(self, fault: Fault) -> None:
-        self._check_process()
-        self._recorder.write_event(record.FaultStart(self._member, fault.kind))
-        self._node.send_signal(signal.SIGKILL)
+        self._stop_node(fault.kind, signal.SIGKILL)
         await self._sleep_until(fault.end_seconds)
-        while self._node.get_running_pid() is not None:
-            await asyncio.sleep(PROCESS_POLL_SECONDS)
+        await self._wait_for_exit()
         self.stop_owner()
         if fault.kind.endswith("disk"):
             self._recorder.write_event(record.DiskLoss(self._member))
@@ -197,8 +206,47 @@ class NodeDriver:
         self._start_owner()
         await self._launch_node()
 
+    async def _move_node(self) -> None:
+        self._stop_node(MOVE, signal.SIGTERM)
+        try:
+            await asyncio.wait_for(self._wait_for_exit(), STOP_TIMEOUT_SECONDS)
+        except TimeoutError:
+            self._recorder.write_event(record.NodeError(self._member, "the process did not exit on SIGTERM"))
+            self._node.send_signal(signal.SIGKILL)
+            await self._wait_for_exit()
+        self.stop_owner()
+        directory = Path(self._node.state_directory)
+        new_directory, old_directory = directory.with_suffix(".new"), directory.with_suffix(".old")
+        for path in (new_directory, old_directory):
+            shutil.rmtree(path, ignore_errors=True)
+        new_directory.mkdir(0o700)
+        arguments = "node", "backup", new_directory / "store.db", "--config", self._node.config_file
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, "-m", "peermean", *arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+        )
+        output, _ = await process.communicate()
+        if process.returncode:
+            description = f"`node backup` exited with {process.returncode}: {output!r}"
+            self._recorder.write_event(record.NodeError(self._member, description))
+        else:
+            directory.rename(old_directory)
+            new_directory.rename(directory)
+        self._start_owner()
+        await self._launch_node()
+
+    def _stop_node(self, kind: str, signal_number: int) -> None:
+        self.check_process()
+        self._is_process_expected = False
+        self._recorder.write_event(record.FaultStart(self._member, kind))
+        self._node.send_signal(signal_number)
+
+    async def _wait_for_exit(self) -> None:
+        while self._node.get_running_pid() is not None:
+            await asyncio.sleep(PROCESS_POLL_SECONDS)
+
     async def _launch_node(self) -> None:
         await self._launcher.launch_node(self._node.name)
+        self._is_process_expected = True
         self._recorder.write_event(record.FaultEnd(self._member))
 
     async def _sleep_until(self, seconds: float) -> None:
@@ -241,10 +289,11 @@ async def run_host(
 
 
 async def _poll_logs(drivers: Collection[NodeDriver]) -> None:
-    """A power loss discards the nodes' logs, so their errors are recorded during the run."""
+    """A power loss discards the nodes' logs and hides an earlier exit, so record both during the run."""
     while True:
         await asyncio.sleep(LOG_POLL_SECONDS)  # `apply_faults` first notes which errors a copy explains.
         for driver in drivers:
+            driver.check_process()
             driver.record_log_errors()
 
 

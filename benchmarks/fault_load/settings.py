@@ -43,6 +43,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     mass_faults: tuple[str, ...] = ("none", "kill-fifth", "pause-half", "kill-all", "pause-quarter")
     grace_seconds: float = 30.0
     amendments: int = 0
+    moves: int = 0
 
     @property
     def waves(self) -> int:
