@@ -10,7 +10,7 @@ Each row names two runs that the deciding nodes cannot tell apart, and that need
 | K5: a late upgrade omits an input | The member upgrades after the bound | It never does, or cheats | [Waits 10 minutes](bugs/late-upgrade-omits-input.md) |
 | K85: an absent member delays an interrupted session | It has published the result | It has not | [Waits until it is expelled](bugs/departed-member-blocks-interrupted-session.md) |
 | K14: a period counts a member twice | Every record of the older chain is lost, and it had counted the period | It had not | Counts it. The alternative refuses every period for good |
-| K14, with one or two records | Those members are honest | They cheat, to keep a rival out of a period | Believes three |
+| K14, with one or two records | Those members are honest | They cheat, to keep a rival out of a period | Believed three. [One outcome now suffices](bugs/sole-holder-of-an-outcome.md) |
 | K10: `grace_seconds` misses a request | The member is cut off just before its request | It is switched off, and has no request | Does not wait. Otherwise every session would take its whole grace period |
 
 An inode number would expose a file copy, but not a snapshot, and not the copy's age. It would turn K1's first run, an ordinary move of all nodes, into a loss of every input.

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from peermean.errors import ConflictError
 from peermean.protocol.lineage.summaries import SUMMARY_PREFIX
+from peermean.protocol.sessions.outcome_store import OUTCOME_PREFIX
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.scenario import FreightSession
 from tests.faults.test_stale_inputs import change_input
@@ -69,7 +70,7 @@ def test_member_counts_once_for_a_period_after_an_amendment(is_summary_lost):
         if is_summary_lost:
             disk = network.nodes[member].disk
             network.nodes[member].disk = {
-                key: disk[key] for key in disk if not key.startswith(SUMMARY_PREFIX)
+                key: disk[key] for key in disk if SUMMARY_PREFIX not in key and OUTCOME_PREFIX not in key
             }
     for member in MEMBERS:
         network.restart(member)

@@ -5,7 +5,7 @@ neighbors may know. Each version is pinned by its successor's `previous_id`, so 
 """
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -66,12 +66,15 @@ class EarlierVersions:
         }
         return {version: set(self._filter_members(names)) for version, names in groups.items() if names}
 
-    async def find_roster(self, version: int) -> Roster | None:
-        """Return the installed `version`, or fetch an earlier one by its pinned ID."""
-        roster = next((item for item in self._engines.installed_rosters if item.version == version), None)
-        if roster is None and version in self._successors:
-            return await self._fetch_roster(version, self._successors[version])
-        return roster
+    async def find_roster(self, version: int, source_name: str) -> Roster | None:
+        """Return the installed `version`, or fetch an earlier one. Only `source_name` may have that."""
+        rosters = self._engines.installed_rosters
+        if version >= rosters[0].version:
+            return next((item for item in rosters if item.version == version), None)
+        if version not in self._successors:
+            await self._load_versions([source_name])
+        successor = self._successors.get(version)
+        return await self._fetch_roster(version, successor, [source_name]) if successor else None
 
     async def wait_for_first_attempt(self) -> None:
         is_needed = self._engines.is_membership_unchecked or not self.is_complete
@@ -119,7 +122,7 @@ class EarlierVersions:
         names = self._filter_members(self._summarize_roster(self._engines.installed_rosters[0]).source_names)
         return len(self._declining_names.intersection(names)) >= min(FAULT_BOUND + 1, len(names))
 
-    async def _load_versions(self) -> None:
+    async def _load_versions(self, other_names: Sequence[str] = ()) -> None:
         first_roster = self._engines.installed_rosters[0]
         successor = self._summarize_roster(first_roster)
         for version in range(first_roster.version - 1, 0, -1):
@@ -127,14 +130,16 @@ class EarlierVersions:
             key = _KEY_PREFIX + successor.previous_id.hex()
             if stored := self._store.read(key):
                 successor = msgspec.msgpack.decode(stored, type=_VersionSummary)
-            elif roster := await self._fetch_roster(version, successor):
+            elif roster := await self._fetch_roster(version, successor, other_names):
                 successor = self._summarize_roster(roster)
                 self._store.write(key, encode(successor))
             else:
                 return
             self._neighbor_names[version] = successor.neighbor_names
 
-    async def _fetch_roster(self, version: int, successor: _VersionSummary) -> Roster | None:
+    async def _fetch_roster(
+        self, version: int, successor: _VersionSummary, other_names: Sequence[str]
+    ) -> Roster | None:
         """Ask one member, and then all others at once."""
 
         async def ask_member(name: str) -> Roster | None:
@@ -150,7 +155,9 @@ class EarlierVersions:
             return None
 
         live_names = sorted(self._engines.versions[-1].list_live_neighbors())
-        names = self._filter_members([*self._last_source_names, *live_names, *successor.source_names])
+        names = self._filter_members(
+            [*self._last_source_names, *live_names, *successor.source_names, *other_names]
+        )
         for group in names[:1], names[1:]:
             tasks = [asyncio.create_task(ask_member(name)) for name in group]
             try:

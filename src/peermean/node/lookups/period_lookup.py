@@ -12,13 +12,15 @@ and if it cannot run the version, it needs 2F + 1 answers, as far as they are st
 them remain, all may cheat, so only a first input awaits them, and only if the chain lacks a summary.
 
 Fewer answers do not suffice even if they are identical, because an honest neighbor may lack the version too.
-A report of fewer than F + 1 neighbors counts if `period_evidence` verifies it.
+A report of fewer than F + 1 neighbors counts if `period_evidence` verifies it. So one holder of an
+outcome suffices. While the chain lacks a summary, a first input asks every member for one.
 """
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
+from functools import lru_cache
 from typing import Annotated, Literal
 
 import msgspec
@@ -45,6 +47,7 @@ from peermean.statistics.spec import SessionSpec
 from peermean.storage.session_table import SessionFilter, SessionRow
 
 REQUEST_TIMEOUT_SECONDS = 5.0
+MAX_CACHED_PERIODS = 64
 
 
 class PeriodSession(msgspec.Struct, array_like=True, frozen=True):
@@ -72,6 +75,8 @@ class PeriodLookup:
         }
         self._index = index
         self._earlier_results = earlier_results
+        self._get_denying_names: Callable[[str], set[str]] = lru_cache(MAX_CACHED_PERIODS)(lambda _: set())
+        """Per normalized name, the members that have listed no session. A retry does not ask them again."""
         engines.peer_requests.handlers[PeriodSessionsRequest] = self._answer_request
 
     async def restore_locks(
@@ -96,6 +101,8 @@ class PeriodLookup:
         )
         counting_ids = {item.session_id for item in sessions if item.state == "counted"}
         counting_ids.update(self._list_counting_ids(version, record))
+        if not (counting_ids or is_correction or is_checked_by_chain) and self._may_lack_earlier_inputs():
+            counting_ids = await self._fetch_counting_ids(version, record)
         for counting_id in counting_ids:
             lifecycle.submissions.locks.restore_lock(
                 SessionRecord(counting_id, 0, 0, record.topic, record.period, 0.0, None)
@@ -129,6 +136,21 @@ class PeriodLookup:
         summaries, own_id = self._engines.lineage.summaries, compute_member_id(self._engines.own_name)
         sessions = summaries.iterate_sessions(record.compute_period_digest(), version.roster.version)
         return [item.session_id for summary, item in sessions if own_id in summary.list_counted_ids(item)]
+
+    def _may_lack_earlier_inputs(self) -> bool:
+        is_listed = self._engines.is_membership_unchecked or self.earlier_versions.list_neighbor_groups()
+        return bool(is_listed) or self._may_lack_versions()
+
+    async def _fetch_counting_ids(self, version: RosterEngine, record: SessionRecord) -> set[bytes]:
+        """Ask every full member for a certified outcome of the period that counts this member."""
+        normalized_name = normalize_session_name(record.topic, record.period)
+        denying_names = self._get_denying_names(normalized_name)
+        names = {member.name for member in self._engines.installed_rosters[-1].members}
+        names -= denying_names | {self._engines.own_name}
+        request = PeriodSessionsRequest(normalized_name)
+        replies = await self._collect_replies(request, version.roster.version, [names], names)
+        denying_names.update(name for name, reply in replies.items() if not reply)
+        return {item.session_id for item in await self._verify_replies(replies, normalized_name)}
 
     def _is_withdrawn(self, session_id: bytes) -> bool:
         """Return whether this node has a committed withdrawal from the session."""
@@ -221,12 +243,9 @@ class PeriodLookup:
         awaited_names = groups[version.roster.version] if needs_every_reply else set()
         replies = await self._collect_replies(request, version.roster.version, groups.values(), awaited_names)
         sessions = _merge_replies(replies, groups.values())
-        if verifies_reports and not any(item.state == "counted" for item in sessions):
-            reports = await asyncio.gather(
-                *(self._verify_reply(*item, normalized_name) for item in replies.items())
-            )
-            if verified := list(filter(None, reports)):
-                return verified
+        needs_proof = verifies_reports and not any(item.state == "counted" for item in sessions)
+        if needs_proof and (verified := await self._verify_replies(replies, normalized_name)):
+            return verified
         if not may_lack_sessions:
             latest_version = self._engines.installed_rosters[-1].version
             return [item for item in sessions if item.roster_version > latest_version]
@@ -279,6 +298,14 @@ class PeriodLookup:
             and own_id in summary.list_member_ids()
         ]
 
+    async def _verify_replies(
+        self, replies: dict[str, list[PeriodSession]], normalized_name: str
+    ) -> list[PeriodSession]:
+        reports = await asyncio.gather(
+            *(self._verify_reply(*item, normalized_name) for item in replies.items())
+        )
+        return list(filter(None, reports))
+
     async def _verify_reply(
         self, name: str, reply: list[PeriodSession], normalized_name: str
     ) -> PeriodSession | None:
@@ -291,7 +318,8 @@ class PeriodLookup:
                 f"install version {latest.version + 1} first"
             )
         item = next((item for item in reply if item.state == "counted"), None)
-        if item is None or (roster := await self.earlier_versions.find_roster(item.roster_version)) is None:
+        roster = await self.earlier_versions.find_roster(item.roster_version, name) if item else None
+        if item is None or roster is None:
             return None
         names = await fetch_counted_names(requests, name, roster, item.session_id, normalized_name)
         return item if self._engines.own_name in names else None
