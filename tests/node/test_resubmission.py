@@ -9,9 +9,11 @@ import pytest
 
 from peermean.node.automation.resubmission import Resubmitter
 from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS
+from peermean.node.owner.request_order import RequestOrder
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON
+from peermean.statistics.names import normalize_session_name
 from peermean.statistics.spec import decode_spec
-from tests.alliance.support import create_document, run_alliance
+from tests.alliance.support import create_document, create_file, run_alliance
 from tests.alliance.test_live_changes import kill_nodes, open_directory
 from tests.node.support import TIMEOUT_SECONDS, wait_until
 from tests.node.test_restore import restore_store
@@ -53,6 +55,31 @@ def test_replacement_of_a_lost_session_counts_the_last_requests_of_intact_member
         assert mode == "protected" or result.lanes[0].mean == sum(costs) / len(costs)
 
 
+def test_order_of_the_requests_decides_and_not_that_of_the_sessions(tmp_path):
+    with run_alliance(tmp_path, node_count=12) as alliance:
+        organizer, current_client, outdated_client = alliance.clients[:3]
+        first_id, lost_id, last_id = (
+            alliance.announce_session("van", mode="exact", grace_seconds=seconds) for seconds in (1, 0, 2)
+        )
+        alliance.submit_costs(lost_id, [0, *range(2, 12)])
+        outdated_client.submit_file(first_id, create_file(2500), allow_repeat=True)
+        alliance.submit_cost(last_id, 1)
+        current_client.withdraw_input(last_id)
+        alliance.submit_cost(lost_id, 1)
+        for session_id in first_id, last_id:
+            organizer.cancel_session(session_id)
+        wait_until(lambda: all(list_open_ids(client) == [lost_id] for client in alliance.clients))
+        for member in LOST_MEMBERS:
+            restore_store(alliance.cluster, alliance.nodes[member], None)
+        (session_id,) = wait_until(lambda: set(list_open_ids(organizer)) - {lost_id})
+        for client in current_client, outdated_client:
+            client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        wait_until(lambda: any(client.get_session(session_id).has_input for client in alliance.clients[1:3]))
+        time.sleep(5 * MAINTENANCE_INTERVAL_SECONDS)  # A resubmission would start in the first interval.
+        assert not outdated_client.get_session(session_id).has_input
+        wait_until(lambda: current_client.get_session(session_id).input_state == "committed")
+
+
 @pytest.mark.parametrize("is_restored_after_refusal", [False, True])
 def test_file_copy_from_before_an_unwitnessed_withdrawal_submits_nothing(tmp_path, is_restored_after_refusal):
     """No neighbor records a request of a node that has started with 3 of them absent."""
@@ -89,24 +116,49 @@ def test_file_copy_from_before_an_unwitnessed_withdrawal_submits_nothing(tmp_pat
         wait_until(lambda: "not_counted" in [alert.kind for alert in clients[member].list_alerts()])
 
 
+def list_due_sessions(changes=(), versions=(1, 1, 1), requested_ids=("01",)):
+    """Session 02 replaces the lost session 01, and 03 is another finished one of their period."""
+    document = create_document("van", closes_at=2_000_000_000)
+    documents = {"01": document, "02": document | dict(changes)}
+    fields = {"topic": "van", "period": "2027-01", "organizer": "a"}
+    infos = {
+        key: Mock(id=key, status=status, roster_version=version, **fields)
+        for key, status, version in zip(
+            ("01", "02", "03"), ("refused", "open", "refused"), versions, strict=True
+        )
+    }
+    values = {}
+    request_order = RequestOrder(Mock(read=values.get, write=values.__setitem__))
+    for session_id in requested_ids:
+        request_order.record_request(normalize_session_name("van", "2027-01"), session_id)
+    sessions = Mock(
+        get_session=infos.get,
+        get_spec=lambda key: decode_spec(json.dumps(documents[key]).encode()),
+        find_rows=lambda _: [
+            Mock(id=bytes.fromhex(key), roster_version=info.roster_version) for key, info in infos.items()
+        ],
+        has_owner_request=requested_ids.__contains__,
+        is_lost_input_current="01".__eq__,
+        request_order=request_order,
+    )
+    version = Mock()
+    version.engine.lifecycle.registry.unfinished = {bytes.fromhex("02")}
+    return Resubmitter(Mock(versions=[version]), sessions, ()).list_due_sessions()
+
+
 @pytest.mark.parametrize(
     ("changes", "is_due"), [({"closes_at": 2_100_000_000}, True), ({"grace_seconds": 7}, False)]
 )
 def test_replacement_may_differ_only_in_its_deadline(changes, is_due):
-    document = create_document("van", closes_at=2_000_000_000)
-    documents = {"01": document, "02": document | changes}
-    fields = {"topic": "van", "period": "2027-01", "organizer": "a", "roster_version": 1}
-    infos = {
-        "01": Mock(id="01", reason=LOST_SESSION_REASON, **fields),
-        "02": Mock(id="02", status="open", **fields),
-    }
-    sessions = Mock(
-        get_session=infos.get,
-        get_spec=lambda key: decode_spec(json.dumps(documents[key]).encode()),
-        find_rows=lambda _: [Mock(id=bytes.fromhex(key), roster_version=1) for key in infos],
-        has_owner_request=lambda key: key == "01",
-    )
-    version = Mock()
-    version.engine.lifecycle.registry.unfinished = {bytes.fromhex("02")}
-    due_sessions = Resubmitter(Mock(versions=[version]), sessions, ()).list_due_sessions()
-    assert due_sessions == [("02", "01")] * is_due
+    assert list_due_sessions(changes) == [("02", "01")] * is_due
+
+
+@pytest.mark.parametrize("other_version", [1, 2])
+@pytest.mark.parametrize("requested_ids", [("01", "03"), ("03", "01"), ("01", "03", "01")])
+def test_only_the_latest_request_of_any_roster_version_is_submitted_again(requested_ids, other_version):
+    due_sessions = list_due_sessions(versions=(2, 2, other_version), requested_ids=requested_ids)
+    assert due_sessions == [("02", "01")] * (requested_ids[-1] == "01")
+
+
+def test_session_of_another_roster_version_is_no_replacement():
+    assert not list_due_sessions(versions=(1, 2, 1))

@@ -61,9 +61,9 @@ class Resubmitter:
         sessions = self._sessions
         name = normalize_session_name(session.topic, session.period)
         rows = sessions.find_rows(SessionFilter(normalized_name=name))
-        session_ids = (row.id.hex() for row in rows if row.roster_version == session.roster_version)
-        requested_ids = [key for key in session_ids if key != session.id and sessions.has_owner_request(key)]
-        earlier = sessions.get_session(requested_ids[-1]) if requested_ids else None
+        session_ids = (row.id.hex() for row in rows if row.id.hex() != session.id)
+        latest_id = sessions.request_order.find_latest_session(name, filter(self._has_request, session_ids))
+        earlier = sessions.get_session(latest_id) if latest_id else None
         if earlier is not None and earlier.finished_at is None:
             return None  # This node may still be fetching its refusal.
         if earlier is not None and self._is_replacement(session, earlier):
@@ -71,10 +71,15 @@ class Resubmitter:
         self._skipped_ids.add(bytes.fromhex(session.id))
         return None
 
+    def _has_request(self, session_id: str) -> bool:
+        with contextlib.suppress(NotFoundError):  # A fetched result has no request.
+            return self._sessions.has_owner_request(session_id)
+        return False
+
     def _is_replacement(self, session: SessionInfo, earlier: SessionInfo) -> bool:
-        if earlier.organizer != session.organizer or session.topic in self._standing_topics:
+        if (earlier.organizer, earlier.roster_version) != (session.organizer, session.roster_version):
             return False
-        if not self._sessions.is_lost_input_current(earlier.id):
+        if session.topic in self._standing_topics or not self._sessions.is_lost_input_current(earlier.id):
             return False
         try:
             submission = self._sessions.get_submission(earlier.id)

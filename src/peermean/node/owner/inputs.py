@@ -29,6 +29,7 @@ from peermean.files.previews import SubmissionPreview
 from peermean.node.lookups.endorsements import Endorsements
 from peermean.node.lookups.period_lookup import PeriodLookup
 from peermean.node.owner.consent import ConsentStore
+from peermean.node.owner.request_order import RequestOrder
 from peermean.node.owner.session_queries import SessionQueries
 from peermean.node.owner.standing_notices import NoticeStore, describe_changes
 from peermean.node.runtime.engines import EngineGroup
@@ -86,6 +87,7 @@ class InputService(SessionQueries):
         self.periods = PeriodLookup(engines, self._index, self.earlier_results)
         self.uploads = UploadParser(store)
         self.standing_notices = NoticeStore(store)
+        self.request_order = RequestOrder(store)
         self.manual_input_listeners: list[Callable[[str, bool], None]] = []
         """Each gets the session ID and True at a manual submission, and False if that is undone. Its writes
         commit atomically with either."""
@@ -178,6 +180,7 @@ class InputService(SessionQueries):
         request = InputRequest(None, partial(self._check_not_withdrawn, spec))
         receipt = self._store_input(session_id, parsed, False, request, standing)
         automatic.on_stored(parsed.submission)
+        self._record_request_order(session_id)
         notice = describe_changes(receipt, int((indexes < 0).sum()))
         unfinished_ids = {session.id for session in self.list_unfinished_sessions()}
         self.standing_notices.save_notice(spec.topic, session_id, notice, unfinished_ids)
@@ -314,6 +317,8 @@ class InputService(SessionQueries):
                 f"the change is stored, but too few members confirmed it within "
                 f"{INPUT_CALL_SECONDS:g} s, so an earlier input could still count; retry"
             ) from None
+        if error is None:
+            self._record_request_order(session_id)
         await self.wait_until_durable()  # A withdrawal releases its locks only now.
         if error is not None:
             raise error
@@ -353,6 +358,18 @@ class InputService(SessionQueries):
     def _record_arrival(self, session_id: str, request: InputRequest) -> None:
         if request.arrival_time is not None:
             self._applied_arrival_times[bytes.fromhex(session_id)] = request.arrival_time
+
+    def _record_request_order(self, session_id: str) -> None:
+        """A period's only session needs no record, because a session without one counts as the earliest."""
+        registry = self._find_version(session_id).engine.lifecycle.registry
+        record = registry.read_required_record(bytes.fromhex(session_id))
+        name = normalize_session_name(record.topic, record.period)
+        with contextlib.suppress(PeermeanError):  # A damaged archive must not fail a committed request.
+            if all(
+                row.id == record.session_id for row in self.find_rows(SessionFilter(normalized_name=name))
+            ):
+                return
+        self.request_order.record_request(name, session_id)
 
     def _report_limits(self, session_id: str, parsed: ParsedFile) -> ParsedFile:
         owner = self._find_version(session_id).engine.owner

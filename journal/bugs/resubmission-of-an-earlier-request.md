@@ -1,0 +1,9 @@
+# A resubmission took the input of the last listed session, and not the last request
+
+- **Found by** a model that read the resubmission. A test on 12 node processes confirmed it.
+- **Symptom.** A period had three sessions, and the second was lost. One member had since submitted other costs to the first, and its replaced costs were submitted again. Another had withdrawn from the third before it submitted to the second, and got no input.
+- **Cause.** No record had the order of requests, so the order of announcements stood in for it. Requests under another roster version were ignored.
+- **Fix.** If a period has several sessions, each acknowledged request and each automatic input moves its session to the end of a stored list. That commits before the acknowledgement. The search covers all roster versions.
+- **Rejected.** Recording a request when it is stored. A kill would leave a failed one as the latest.
+- **Test.** `test_order_of_the_requests_decides_and_not_that_of_the_sessions` in `tests/node/test_resubmission.py`, which fails without the fix, and the unit tests below it.
+- **Cost.** One index lookup per request, and one write if the period has another session. Requests from before the upgrade keep the order of their sessions.
