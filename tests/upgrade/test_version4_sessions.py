@@ -213,6 +213,26 @@ def test_migrated_member_that_is_off_delays_only_for_the_absence_timeout_after_a
     assert simulation.now_seconds < started_at_seconds + MIN_ABSENCE_SECONDS + 15
 
 
+@pytest.mark.parametrize("returns", [False, True])
+def test_restart_continues_the_wait_for_a_member_that_has_not_upgraded(release, monkeypatch, returns):
+    """The time for which the members were off does not count."""
+    monkeypatch.setattr(migration_barrier, "MAX_MIGRATION_SECONDS", 150)
+    upgrade = Upgrade(release, absent_members=[SLOW_MEMBER])
+    simulation, members = upgrade.simulation, sorted(set(MEMBERS) - {SLOW_MEMBER})
+    simulation.run_for(90)
+    for member in members:
+        simulation.crash(member)
+    simulation.run_for(300)
+    for member in members:
+        simulation.restart(member)
+    simulation.run_for(50)
+    if returns:
+        simulation.restart(SLOW_MEMBER)
+    simulation.run_for(35)
+    assert simulation.get_status(0, upgrade.ids["closed"]) == "done"
+    assert upgrade.wait_for_counted("closed") == SUBMITTERS["closed"] - (set() if returns else {SLOW_MEMBER})
+
+
 def test_member_that_upgrades_after_the_absence_timeout_counts_in_an_immediate_close(release):
     upgrade = Upgrade(release, absent_members=[SLOW_MEMBER])
     simulation = upgrade.simulation

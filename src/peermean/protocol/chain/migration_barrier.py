@@ -38,7 +38,9 @@ MAX_DISTANCE = 32
 MIN_ABSENCE_SECONDS = 10 * PROBE_INTERVAL_SECONDS
 """The absence timeout, unless the session's `grace_seconds` is longer."""
 MAX_MIGRATION_SECONDS = 5 * OUTAGE_SECONDS
-"""From the admission. A closed session waits at least the absence timeout."""
+"""Of running time since the admission. A closed session waits at least the absence timeout."""
+_ELAPSED_PREFIX = "migration-elapsed/"
+"""Per session, the seconds of `MAX_MIGRATION_SECONDS` that have passed, so that a restart continues them."""
 
 
 class MigrationReport(BaseFrame, tag=165, frozen=True):
@@ -66,7 +68,7 @@ class MigrationBarrier(Component):
         self._on_change = on_change
         self._passed_ids: set[bytes] = set()
         self._timeouts: dict[bytes, tuple[float, float]] = {}
-        """Per admitted session, the monotonic time of its admission, and its absence timeout."""
+        """Per admitted session, the monotonic start of its running time, and its absence timeout."""
         self._reports: dict[int, tuple[float, MigrationReport]] = {}
         """Per neighbor, the monotonic time of its latest report, and that report."""
         self._reported_at_seconds = -math.inf
@@ -96,7 +98,8 @@ class MigrationBarrier(Component):
             if self.distances[session_id] >= MAX_DISTANCE:
                 del self.distances[session_id]
                 self._passed_ids.add(session_id)
-                host.delete_prefix(BARRIER_PREFIX + session_id.hex())
+                for prefix in BARRIER_PREFIX, _ELAPSED_PREFIX:
+                    host.delete_prefix(prefix + session_id.hex())
         if self.distances != earlier_distances:
             self._publish_report()
 
@@ -107,11 +110,15 @@ class MigrationBarrier(Component):
         unmigrated_neighbors = self._update_unmigrated_neighbors(session_id)
         if self._sessions.find_session(session_id) is None:
             return 0
+        host, key = self.services.host, _ELAPSED_PREFIX + session_id.hex()
+        stored_seconds = int(host.read(key) or 0)
         if session_id not in self._timeouts:
             grace_seconds = self._registry.get_spec(record).grace_seconds
-            self._timeouts[session_id] = now_seconds, max(grace_seconds, MIN_ABSENCE_SECONDS)
+            self._timeouts[session_id] = now_seconds - stored_seconds, max(grace_seconds, MIN_ABSENCE_SECONDS)
         admitted_at_seconds, absence_seconds = self._timeouts[session_id]
         elapsed_seconds = now_seconds - admitted_at_seconds
+        if stored_seconds <= min(elapsed_seconds - PROBE_INTERVAL_SECONDS, MAX_MIGRATION_SECONDS):
+            host.write(key, b"%d" % elapsed_seconds)
         closed_seconds = self._sessions.get_stage_seconds(session_id)
         is_closing = self._sessions.states[session_id].stage is not SessionStage.OPEN
         is_overdue = is_closing and min(elapsed_seconds, closed_seconds) > absence_seconds
