@@ -7,3 +7,7 @@
 - **Rejected.** Recording a request when it is stored. A kill would leave a failed one as the latest.
 - **Test.** `test_order_of_the_requests_decides_and_not_that_of_the_sessions` in `tests/node/test_resubmission.py`, which fails without the fix, and the unit tests below it.
 - **Cost.** One index lookup per request, and one write if the period has another session. Requests from before the upgrade keep the order of their sessions.
+
+**A replacement in a later roster version (YA1, YC1).** Two models that tested lost disks found that no node resubmitted if 6 of 12 disks were lost together, or the roster had changed meanwhile.
+The search omitted the lost session, because a joint loss renews the roster. A replacement may now have the same or a later version.
+`test_replacement_under_a_renewed_roster_gets_the_inputs_of_intact_members` fails without that. An input thus follows an amendment, as a standing one does, within the new policy.

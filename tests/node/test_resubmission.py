@@ -55,6 +55,22 @@ def test_replacement_of_a_lost_session_counts_the_last_requests_of_intact_member
         assert mode == "protected" or result.lanes[0].mean == sum(costs) / len(costs)
 
 
+def test_replacement_under_a_renewed_roster_gets_the_inputs_of_intact_members(tmp_path):
+    with run_alliance(tmp_path, node_count=12) as alliance:
+        organizer, clients = alliance.clients[0], [alliance.clients[member] for member in INTACT_MEMBERS]
+        alliance.submit_costs(lost_id := alliance.announce_session("van"))
+        for member in LOST_MEMBERS:
+            alliance.replace_state(member)
+        alliance.start_nodes()
+        (session_id,) = wait_until(lambda: set(list_open_ids(organizer)) - {lost_id})
+        assert organizer.get_session(session_id).roster_version > 1
+        for client in clients:
+            client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        wait_until(lambda: all(item.get_session(session_id).input_state == "committed" for item in clients))
+        result = alliance.finish_session(session_id)
+        assert result.counted == [alliance.nodes[member].name for member in INTACT_MEMBERS]
+
+
 def test_order_of_the_requests_decides_and_not_that_of_the_sessions(tmp_path):
     with run_alliance(tmp_path, node_count=12) as alliance:
         organizer, current_client, outdated_client = alliance.clients[:3]
@@ -160,5 +176,6 @@ def test_only_the_latest_request_of_any_roster_version_is_submitted_again(reques
     assert due_sessions == [("02", "01")] * (requested_ids[-1] == "01")
 
 
-def test_session_of_another_roster_version_is_no_replacement():
-    assert not list_due_sessions(versions=(1, 2, 1))
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_session_of_an_earlier_roster_version_is_no_replacement(version):
+    assert list_due_sessions(versions=(2, version, 1)) == [("02", "01")] * (version >= 2)

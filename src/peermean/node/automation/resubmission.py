@@ -77,7 +77,7 @@ class Resubmitter:
         return False
 
     def _is_replacement(self, session: SessionInfo, earlier: SessionInfo) -> bool:
-        if (earlier.organizer, earlier.roster_version) != (session.organizer, session.roster_version):
+        if earlier.organizer != session.organizer or earlier.roster_version > session.roster_version:
             return False
         if session.topic in self._standing_topics or not self._sessions.is_lost_input_current(earlier.id):
             return False
