@@ -7,7 +7,7 @@
 **Cause.** Messages were written once, and not from the session's later state. An empty parameter could not remove a copied field. The sidebar was rebuilt.
 
 **Fix.** A failed request that the node has stored ends with its commit, and a pending withdrawal with `none`. An empty `currency` or `cost_includes` removes it. The sidebar keeps its unchanged elements.
-Clearing a withdrawal's error on any `none` failed two released tests, which retry one that the page never saw pending. So the button still stays after a reload, without a message.
+Clearing a withdrawal's error on any `none` failed two released tests, which retry one that the page never saw pending. [A later fix](dashboard-roles-and-labels.md) covers a reload.
 
 **Cost.** A profit session's page also loads its first result. The released test of the constraints' table had an unapplied one, and now expects its mark.
 

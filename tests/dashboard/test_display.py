@@ -90,6 +90,21 @@ def test_result_fits_a_laptop(session_id, page, width, height):
     assert page.evaluate(FIND_CLIPPED_ELEMENTS) == []
 
 
+def test_bounds_of_a_protected_result_fit_a_laptop(page, clients):
+    session_id = clients[0].create_session({"topic": "bounds", "period": "1", "lanes": LANES})
+    for index, client in enumerate(clients):
+        rows = "".join(f"{lane['lane']},{11_000_000 + 200_000 * index}\n" for lane in LANES)
+        client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        client.submit_file(session_id, f"lane,cost\n{rows}".encode())
+    clients[0].close_session(session_id)
+    clients[0].wait_for_result(session_id, TIMEOUT_SECONDS)
+    page.set_viewport_size({"width": 1280, "height": 800})
+    show_session(page, session_id)
+    page.get_by_label("Show bounds").check()
+    expect(page.get_by_role("columnheader", name="Honest upper")).to_be_visible()
+    assert page.evaluate(FIND_CLIPPED_ELEMENTS) == []
+
+
 def test_result_starts_on_the_first_screen_of_a_phone(session_id, page):
     page.set_viewport_size({"width": 390, "height": 844})
     click_button(page, "Menu")

@@ -1,10 +1,15 @@
 """The dashboard says whether it is safe to switch the node off."""
 
+import contextlib
+import signal
+
 import pytest
 from playwright.sync_api import expect
 
+from peermean.errors import UnavailableError
 from tests.dashboard.support import click_button, create_spec, select_file, show_session
 from tests.node.test_acknowledged_inputs import pause_nodes
+from tests.node.test_recovery import stop_node
 
 
 def test_submission_is_pending_until_the_holders_confirm_it(page, cluster, clients):
@@ -42,6 +47,23 @@ def test_unconfirmed_withdrawal_does_not_look_final_after_a_reload(page, cluster
         expect(card.get_by_text("You have submitted nothing")).to_be_hidden()
     expect(card.get_by_text("You have submitted nothing")).to_be_visible()
     expect(card.get_by_text("Your withdrawal is not confirmed")).to_be_hidden()
+    expect(card.get_by_role("button", name="Withdraw")).to_be_hidden()
+
+
+def test_error_of_a_withdrawal_without_an_answer_ends_with_its_commit(page, clients):
+    session_id = clients[0].create_session(create_spec("unanswered", "1"))
+    clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,4900\n")
+    show_session(page, session_id)
+    expect(card := page.get_by_role("region", name="Your submission")).to_contain_text("Committed.")
+    page.once("dialog", lambda dialog: dialog.accept())
+    page.route("**/input*", lambda route: route.abort())
+    click_button(page, "Withdraw")
+    expect(card).to_contain_text("Your node does not answer")
+    page.unroute("**/input*")
+    clients[0].withdraw_input(session_id)
+    expect(card).to_contain_text("You have submitted nothing")
+    expect(card).not_to_contain_text("Your node does not answer")
+    expect(card.get_by_role("button", name="Withdraw")).to_be_hidden()
 
 
 @pytest.mark.parametrize("client_name", ["dashboard", "script"])
@@ -87,3 +109,17 @@ def test_rejection_does_not_rely_on_a_poll_from_before_the_acknowledgement(page,
     click_button(page, "Submit")
     rejection = page.get_by_role("status").filter(has_text="was not submitted.")
     assert "Your earlier submission still counts." in rejection.inner_text()
+
+
+def test_pending_state_allows_for_an_input_that_was_committed_before_a_restart(page, cluster, clients):
+    session_id = clients[0].create_session(create_spec("restarted", "1"))
+    clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,250\n")
+    show_session(page, session_id)
+    expect(state := page.locator(".input-state")).to_contain_text("Committed.")
+    with pause_nodes(cluster.nodes[1:]):
+        stop_node(cluster.nodes[0], signal.SIGKILL)
+        with contextlib.suppress(UnavailableError):  # It cannot become ready without its neighbors.
+            cluster.start([cluster.nodes[0].name], timeout_seconds=0)
+        expect(state).to_contain_text("Pending.")
+        assert "not since your node started. One that they confirmed before still holds" in state.inner_text()
+    expect(state).to_contain_text("Committed.")

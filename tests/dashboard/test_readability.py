@@ -103,6 +103,17 @@ def test_session_search_finds_displayed_ids_and_labels(page, clients):
         expect(page.locator(".session-list a")).to_have_count(len(indexes))
 
 
+def test_session_search_finds_a_cancelled_session(page, clients):
+    ids = [clients[0].create_session(create_spec("ended", f"p{index}")) for index in range(9)]
+    clients[0].cancel_session(ids[1])
+    clients[0].close_session(ids[2])
+    wait_until(lambda: all(clients[0].get_session(item).is_final for item in ids[1:3]))
+    for query, indexes in [("ended refused", [2, 1]), ("ended Cancelled", [1])]:
+        page.get_by_placeholder("Search sessions").fill(query)
+        expect(page.locator(".session-list a")).to_have_count(len(indexes))
+        expect(page.locator(".session-list a")).to_contain_text([f"endedp{index}" for index in indexes])
+
+
 def test_empty_file_does_not_announce_the_copied_lanes(page, cluster, clients, tmp_path):
     session_id = clients[0].create_session(create_spec("emptied", "2027-01"))
     show_session(page, session_id)

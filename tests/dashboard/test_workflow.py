@@ -36,7 +36,9 @@ def test_sign_in_needs_the_token_and_keeps_it_out_of_the_url(page, cluster):
     click_button(page, "Sign out")
     page.get_by_label("API token").fill("wrong-token")
     click_button(page, "Sign in")
-    expect(page.get_by_role("alert")).to_have_text("The API token is wrong. Copy it from peermean.toml.")
+    expect(page.get_by_role("alert")).to_have_text(
+        "The API token is wrong or revoked. Ask your node's operator for one."
+    )
     expect(page.locator("nav")).to_be_hidden()
     page.get_by_label("API token").fill(cluster.nodes[0].token)
     click_button(page, "Sign in")

@@ -129,5 +129,12 @@ async function createAnnouncementCard(sourceId) {
 
 /** `sourceId` is the session to copy, or null. */
 export function createAnnouncementView(sourceId) {
-  return { element: createAsyncContainer(() => createAnnouncementCard(sourceId)) };
+  const element = createElement("div", {}, createNote("An announcement needs the admin token of an organizer."));
+  let hasForm = false;
+  function update({ node }) {
+    if (hasForm || !node.canAnnounce) return;
+    hasForm = true;
+    element.replaceChildren(createAsyncContainer(() => createAnnouncementCard(sourceId)));
+  }
+  return { element, update };
 }

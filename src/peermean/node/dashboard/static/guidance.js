@@ -10,13 +10,14 @@ const EXCLUSIONS = [
   [/^omitted/, "Too many nodes near yours were offline to keep your costs private. No action is needed."],
   [/^invalid/, `Other nodes rejected the data that your node sent. ${DOCTOR_ADVICE}`],
 ];
+const CANCELLATION_PATTERN = /^cancelled by its organizer$/;
 const REFUSALS = [
-  [/^cancelled by its organizer$/, "The organizer cancelled the session."],
+  [CANCELLATION_PATTERN, "The organizer cancelled the session."],
   [/^too few inputs: (\d+) of the required (\d+).*/s, "Only $1 of the required $2 members submitted costs."],
   [/^too many members absent.*/s, "Too many nodes were offline to keep the members' costs private."],
 ];
 const ERRORS = [
-  [/^the bearer token is missing or wrong$/, "The API token is wrong. Copy it from peermean.toml."],
+  [/^the bearer token is missing or wrong$/, "The API token is wrong or revoked. Ask your node's operator for one."],
   [
     /^this node lost data after it may have joined (session \w+).*/s,
     "Your node lost its stored data and cannot tell whether it already contributed to $1. A second " +
@@ -39,6 +40,10 @@ export function formatSessionLabel({ topic, period }) {
 
 export function describeStatus({ status, is_cancellation_pending }) {
   return is_cancellation_pending ? "cancelling" : status;
+}
+
+export function isCancelled({ status, reason }) {
+  return status === "refused" && CANCELLATION_PATTERN.test(reason);
 }
 
 export function createSessionBadge(session) {
@@ -91,7 +96,9 @@ function createGuidance(severity, title, text, reason, ...actions) {
 /** Say whether switching the node off can change the member's input. */
 export function createInputStateGuidance({ input_state }) {
   if (input_state === "pending") {
-    const text = "Other members have not confirmed your latest submission or withdrawal. Keep your node running.";
+    const text =
+      "Other members have not confirmed your latest submission or withdrawal, or not since your node started. " +
+      "One that they confirmed before still holds. Keep your node running.";
     return createGuidance("warning", "Pending.", text);
   }
   const text = "Other members hold its shares, so it counts even if you switch your node off.";

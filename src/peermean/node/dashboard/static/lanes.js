@@ -7,6 +7,7 @@ import { describeInexactMatches, searchRows } from "./search.js";
 import { PagedTable } from "./table.js";
 
 const MAX_FILTER_CHOICES = 60;
+const OWN_COST_KEYS = ["own_cost", "difference_percent"];
 
 /** Return a menu for each text attribute that has few values. */
 function createAttributeFilters(lanes, onchange) {
@@ -26,20 +27,21 @@ function createAttributeFilters(lanes, onchange) {
     );
 }
 
-function createDownloads(session, getStatistic) {
+function createDownloads(session, getStatistic, showsOwnCosts) {
   const output = createElement("div");
   const createButton = (label, name, download) =>
     createActionButton(label, output, download, { "aria-label": `Download ${name}` });
   const createResultButton = (format) =>
     createButton(format, format, () => downloadFile(session, "result", format, { format }));
   const getQuery = () => ({ format: "xlsx", statistic: getStatistic() });
+  const comparisonCaption = showsOwnCosts ? "Confidential, with your costs" : "With changes, without your costs";
   return [
     createToolbar(
       createElement("span", { class: "muted caption" }, "Result, without your costs"),
       ["xlsx", "csv", "json"].map(createResultButton),
     ),
     createToolbar(
-      createElement("span", { class: "muted caption" }, "Confidential, with your costs"),
+      createElement("span", { class: "muted caption" }, comparisonCaption),
       createButton("This period", "comparison", () =>
         downloadFile(session, "comparison", "xlsx", getQuery()),
       ),
@@ -50,14 +52,14 @@ function createDownloads(session, getStatistic) {
 }
 
 /** Return the element, and a function that shows the comparison of one statistic. */
-export function createLanesCard(session, spec, result, statisticSelect, selectLane) {
+export function createLanesCard(session, spec, result, statisticSelect, selectLane, showsOwnCosts) {
   const searchInput = createElement("input", {
     type: "search",
     placeholder: "Search lanes",
     oninput: applyFilters,
   });
   const ownLanesCheckbox = createElement("input", { type: "checkbox", onchange: applyFilters });
-  const boundsCheckbox = createElement("input", { type: "checkbox", onchange: renderTable });
+  const boundsCheckbox = createElement("input", { type: "checkbox", name: "bounds", onchange: renderTable });
   const attributeFilters = createAttributeFilters(spec.lanes, applyFilters);
   const table = new PagedTable([], [], 15, { hasSearch: false });
   let comparison, rows;
@@ -73,7 +75,8 @@ export function createLanesCard(session, spec, result, statisticSelect, selectLa
   }
 
   function renderTable() {
-    table.setColumns(createColumns(spec, comparison, rows, boundsCheckbox.checked, selectLane));
+    const columns = createColumns(spec, comparison, rows, boundsCheckbox.checked, selectLane);
+    table.setColumns(columns.filter(({ key }) => showsOwnCosts || !OWN_COST_KEYS.includes(key)));
     applyFilters();
   }
 
@@ -87,9 +90,9 @@ export function createLanesCard(session, spec, result, statisticSelect, selectLa
     searchInput,
     statisticSelect.length > 1 && statisticSelect,
     attributeFilters,
-    createElement("label", {}, ownLanesCheckbox, " Only my lanes"),
+    showsOwnCosts && createElement("label", {}, ownLanesCheckbox, " Only my lanes"),
     createElement("label", {}, boundsCheckbox, " Show bounds"),
   );
-  const downloads = createDownloads(session, () => comparison.statistic);
+  const downloads = createDownloads(session, () => comparison.statistic, showsOwnCosts);
   return { element: createCard("Lanes", toolbar, table.element, downloads), showComparison };
 }

@@ -79,7 +79,7 @@ export async function createResultCards(session, spec, { name: memberName, canSu
   );
   const summary = createElement("div", { class: "tiles" });
   const [historyContainer, output] = [createElement("div"), createElement("div")];
-  const lanesCard = createLanesCard(session, spec, result, statisticSelect, revealLane);
+  const lanesCard = createLanesCard(session, spec, result, statisticSelect, revealLane, canSubmit);
   const ownLanes = firstComparison.lanes.filter((lane) => lane.own_cost != null);
   let selectedLane = (ownLanes.find((lane) => lane.benchmark != null) ?? ownLanes[0] ?? result.lanes[0]).lane;
   let shownStatistic;

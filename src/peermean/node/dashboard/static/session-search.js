@@ -2,14 +2,15 @@
 // word can be the start of an ID, or a label that only the dashboard shows.
 
 import { requestJson } from "./api.js";
-import { describeParticipation, describeStatus } from "./guidance.js";
+import { describeParticipation, describeStatus, isCancelled } from "./guidance.js";
 
 const ID_PATTERN = /(?<!\S)[0-9a-f]{4,64}(?!\S)/g;
-const LABEL_PATTERN = /(?<!\S)(?:cancelling|pending|not counted|(?:not )?submitted)(?!\S)/g;
+const LABEL_PATTERN = /(?<!\S)(?:cancelled|cancelling|pending|not counted|(?:not )?submitted)(?!\S)/g;
 const LABEL_PAGE_SIZE = 200; // No index has the labels, so one page filters this many sessions.
 
 function hasLabels(session, labels) {
-  return labels.every((label) => [describeStatus(session), describeParticipation(session)].includes(label));
+  const sessionLabels = [describeStatus(session), describeParticipation(session), isCancelled(session) && "cancelled"];
+  return labels.every((label) => sessionLabels.includes(label));
 }
 
 /** Return the page of sessions for `query`, which has the parameters of `GET /v1/sessions`. */

@@ -38,6 +38,8 @@ export function createSubmissionCard(session, onChange) {
   // The node stops showing a submission before its withdrawal is confirmed, and any tab may retry it. The
   // value under this key is the ETag of the submission that was to be withdrawn.
   const unconfirmedWithdrawalKey = `peermean-withdrawal-${session.id}`;
+  // Present if the input state `none` would show that this withdrawal has since been confirmed.
+  const awaitedWithdrawalKey = `peermean-awaited-withdrawal-${session.id}`;
   const content = createElement("div", {}, createNote("Loading…"));
   const absenceNote = createNote();
   const output = createElement("div");
@@ -56,7 +58,7 @@ export function createSubmissionCard(session, onChange) {
   const inputStateElement = createElement("div", { class: "input-state" });
   let inputState;
   let isStandingPending = false;
-  let isWithdrawalPending = false; // The node goes on with it, although its request has failed.
+  let isWithdrawing = false;
   let etag; // Undefined before the first answer, and null without a submission.
   let showsError = false;
   let pendingLoad = null;
@@ -65,21 +67,34 @@ export function createSubmissionCard(session, onChange) {
     if (!confirm(`Withdraw your submission to ${subject}? You are not counted unless you submit again.`))
       return;
     localStorage.setItem(unconfirmedWithdrawalKey, String(etag));
+    setWithdrawalAwaited(inputState);
+    isWithdrawing = true;
     try {
       await requestJson(path, { method: "DELETE" });
     } catch (error) {
       const latestSession = error.status >= 500 && (await findSession(session.id).catch(() => null));
-      isWithdrawalPending = latestSession?.input_state === "pending";
+      if (latestSession) setWithdrawalAwaited(latestSession.input_state);
       throw error;
+    } finally {
+      isWithdrawing = false;
     }
-    localStorage.removeItem(unconfirmedWithdrawalKey);
+    removeWithdrawalKeys();
     await refresh();
+  }
+
+  /** If the node reports `none` for a withdrawal that has not succeeded, only a retry can confirm it. */
+  function setWithdrawalAwaited(state) {
+    if (state === "none") localStorage.removeItem(awaitedWithdrawalKey);
+    else localStorage.setItem(awaitedWithdrawalKey, "");
+  }
+
+  function removeWithdrawalKeys() {
+    for (const key of [unconfirmedWithdrawalKey, awaitedWithdrawalKey]) localStorage.removeItem(key);
   }
 
   /** Remove the traces of a failed withdrawal, which has since been confirmed or replaced. */
   function forgetWithdrawal() {
-    isWithdrawalPending = false;
-    localStorage.removeItem(unconfirmedWithdrawalKey);
+    removeWithdrawalKeys();
     output.replaceChildren();
     updateControls();
   }
@@ -137,7 +152,8 @@ export function createSubmissionCard(session, onChange) {
 
   function setSession(latestSession) {
     toolbar.hidden = latestSession.status !== "open";
-    if (isWithdrawalPending && latestSession.input_state === "none") forgetWithdrawal();
+    const isAwaited = !isWithdrawing && localStorage.getItem(awaitedWithdrawalKey) !== null;
+    if (isAwaited && latestSession.input_state === "none") forgetWithdrawal();
     if (inputState === latestSession.input_state) return;
     inputState = latestSession.input_state;
     replaceChildren(inputStateElement, createInputStateGuidance(latestSession));
