@@ -1,10 +1,11 @@
 """Derives the state of a profit session from the stored sessions, so a restart loses nothing."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import lru_cache
-from itertools import takewhile
+from itertools import islice, takewhile
 from typing import Self
 
 import numpy as np
@@ -29,6 +30,8 @@ MAX_ATTEMPT_COUNT = 3
 """A pass that is refused has opened nothing, and is announced again."""
 LIGHT_MEMBERS_REASON = "over a quarter of the inputs are of light members, which cannot answer later passes"
 _CACHE_SIZE, _IDENTITY_CACHE_SIZE = 64, 1024
+_CACHE_IDLE_SECONDS = 60.0
+"""The progress of a running session stays cached for this long after a read, also beyond `_CACHE_SIZE`."""
 
 
 @dataclass(frozen=True)
@@ -94,7 +97,8 @@ class Progress:
 class ProgressReader:
     def __init__(self, sessions: SessionService) -> None:
         self._sessions = sessions
-        self._cache: dict[str, Progress] = {}
+        self._cache: dict[str, tuple[Progress, float]] = {}
+        """With the monotonic time of the last read, oldest first."""
         self._compute_identity = lru_cache(_IDENTITY_CACHE_SIZE)(self._read_identity)
 
     async def read_report(
@@ -114,7 +118,9 @@ class ProgressReader:
     async def read_progress(self, session_id: str) -> Progress | None:
         """Return None while the first pass has no result."""
         session = self._sessions.get_session(session_id)
-        if (progress := self._cache.get(session.id)) is None:
+        if session.id in self._cache:
+            progress, _ = self._cache[session.id]
+        else:
             if not (spec := self._sessions.get_spec(session.id)).needs_fleet:
                 hint = f"; it is a pass of {spec.later_pass.first_session}" if spec.later_pass else ""
                 raise ConflictError(f'session {session.id} has no objective of type "profit"{hint}')
@@ -130,11 +136,17 @@ class ProgressReader:
             progress = await asyncio.to_thread(
                 progress.apply_pass, await self._sessions.compute_result(attempt.id)
             )
-        self._cache.pop(session.id, None)
-        self._cache[session.id] = progress
-        if len(self._cache) > _CACHE_SIZE:
-            del self._cache[next(iter(self._cache))]
+        self._cache_progress(session.id, progress)
         return progress
+
+    def _cache_progress(self, session_id: str, progress: Progress) -> None:
+        """The running sessions are polled in turn, so evicting the oldest would make every read a miss."""
+        self._cache.pop(session_id, None)
+        self._cache[session_id] = progress, (now_seconds := time.monotonic())
+        excess_count = len(self._cache) - _CACHE_SIZE
+        for key, (item, read_seconds) in list(islice(self._cache.items(), max(excess_count, 0))):
+            if item.is_final or now_seconds - read_seconds > _CACHE_IDLE_SECONDS:
+                del self._cache[key]
 
     def _find_attempt(self, organizer: str, progress: Progress) -> Progress:
         """Set either `current` or `stop_reason` from the organizer's sessions with exactly `next_spec`.

@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -59,7 +58,7 @@ class PassRunner:
         self._turnout = turnout
         self._earlier_results = earlier_results
         self._store = store
-        self._recent_ids: deque[str] = deque(maxlen=_MAX_RECENT_COUNT)
+        self._recent_ids: list[str] = []
         """The first sessions of which this process has seen an open pass, and not yet the end."""
         self._changed_ids: set[str] = set()
         self._change_event = asyncio.Event()
@@ -159,12 +158,24 @@ class PassRunner:
         if not (spec.later_pass or spec.needs_fleet):
             return
         if first_id not in self._recent_ids:
-            self._recent_ids.append(first_id)
+            self._add_recent_session(first_id)
         if spec.later_pass and session.status == "open":
             self._open_passes.setdefault(session_id, (first_id, time.monotonic()))
         # The key precedes the first result, because a start inspects only unfinished sessions.
         if is_own and self._store.read(_KEY_PREFIX + first_id) is None:
             self._store.write(_KEY_PREFIX + first_id, b"1")
+
+    def _add_recent_session(self, first_id: str) -> None:
+        """Beyond `_MAX_RECENT_COUNT`, it replaces the oldest session that has no open pass."""
+        if len(self._recent_ids) >= _MAX_RECENT_COUNT:
+            active_ids = {item for item, _ in self._open_passes.values()}
+            for item in self._recent_ids:
+                with contextlib.suppress(PeermeanError):
+                    if item in active_ids or self._sessions.is_session_open(item):
+                        continue
+                self._recent_ids.remove(item)
+                break
+        self._recent_ids.append(first_id)
 
     def _start_actions(self) -> bool:
         """Return whether any action is due. Each has its own task, because a poll can wait for seconds."""
