@@ -10,7 +10,7 @@ from peermean.errors import ConflictError
 from peermean.membership.roster import Roster, save_roster
 from peermean.membership.roster_directory import get_roster_path
 from tests.alliance.support import run_alliance
-from tests.alliance.test_live_changes import run_node, wait_for_version
+from tests.alliance.test_live_changes import open_directory, run_node, wait_for_version
 from tests.node.support import wait_until
 from tests.node.test_recovery import stop_node
 
@@ -107,3 +107,26 @@ def test_altered_first_file_gives_way_to_its_copy_and_an_altered_copy_to_the_fil
         assert node.name in alliance.finish_session(session_id, 5).counted
         save_roster(roster, get_roster_path(directory, 2))
         wait_until(lambda: not any("roster file" in warning for warning in client.get_node().warnings))
+
+
+@pytest.mark.parametrize("field", ["draft", "seed_signature"])
+def test_altered_first_file_gives_way_to_a_copy_that_the_neighbors_have_run(tmp_path, field):
+    """The version changes a seed signer's key, so neither the file nor the copy verifies."""
+    with run_alliance(tmp_path, late_indexes=[5]) as alliance:
+        node, client, directory = alliance.nodes[5], alliance.clients[5], tmp_path / "late-rosters"
+        signers = open_directory(node).load_latest_roster().neighbors[0][:3]
+        signer = alliance.nodes[next(index for index in signers if index != 5)]
+        roster = alliance.assemble_amendment(updated=[open_directory(signer).rotate_key()])
+        stop_node(node, signal.SIGTERM)
+        alliance.install_version(roster, alliance.early_nodes)
+        draft = replace(roster.draft, policy=replace(roster.policy, minimum_inputs=7))
+        value = draft if field == "draft" else roster.document.seed_signature[::-1]
+        altered = Roster(replace(roster.document, **{field: value}))
+        get_roster_path(directory, 1).unlink()
+        for file_roster, expected in (altered, altered), (roster, roster), (altered, roster):
+            save_roster(file_roster, get_roster_path(directory, 2))
+            with run_node(node):
+                wait_until(lambda: client.get_node().neighbors)
+                assert [item.id for item in client.get_node().rosters] == [expected.roster_id.hex()]
+                if expected is roster:
+                    wait_for_version([node], 2)

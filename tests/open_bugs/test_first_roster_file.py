@@ -1,4 +1,4 @@
-"""No predecessor verifies the first roster file of a member that joined later."""
+"""Nothing verifies the first roster file of a member that joined later, until its neighbors have answered."""
 
 import asyncio
 

@@ -4,9 +4,12 @@ import msgspec
 
 from peermean.membership.amendments import apply_decision
 from peermean.membership.decisions import RosterDecision
-from peermean.membership.roster import Roster, RosterDocument
+from peermean.membership.roster import Roster, RosterDocument, compute_roster_id
+from peermean.node.runtime.host import get_key_prefix
 from peermean.node.runtime.roster_watcher import RosterWatcher
+from peermean.protocol.liveness.progress_record import Progress
 from peermean.storage.store import Store
+from peermean.store_keys import OWN_KEY
 
 SUCCESSOR_PREFIX = "node/roster-successor/"
 """Per roster ID, the next version. That of the chain is only its decision, unless it is the first."""
@@ -45,22 +48,31 @@ class RosterCopyStore:
         self._store.delete_prefix(SUCCESSOR_PREFIX + roster.draft.previous_id.hex())
 
     def _find_original(self, first_roster: Roster) -> Roster | None:
-        """Return the copy whose draft the seed signature of `first_roster` signs, if that is another draft.
+        """Return the copy of which `first_roster` is an altered form. No predecessor verifies that file.
 
-        No predecessor verifies the first file. A copy lists its signers' keys, unless it has changed them.
+        The copy is the original if its neighbors have run it, or if the file's seed signature signs its
+        draft. A copy lists its signers' keys, unless it has changed them.
         """
-        signature = first_roster.document.seed_signature
+        draft, signature = first_roster.draft, first_roster.document.seed_signature
         for key in self._store.list_recent_keys(SUCCESSOR_PREFIX) if first_roster.version > 1 else ():
             document = _copy_decoder.decode(self._store.read(key) or b"")
             if (
                 isinstance(document, RosterDocument)
-                and document.seed_signature == signature
-                and document.draft != first_roster.draft
+                and (document.seed_signature == signature or document.draft == draft)
+                and compute_roster_id(document) != first_roster.roster_id
             ):
                 copy = Roster(document)
-                if copy.verify_approval(copy.draft, copy.draft.seed_signers, signature):
+                if self._has_passed_check(copy) or (
+                    copy.draft != draft
+                    and copy.verify_approval(copy.draft, copy.draft.seed_signers, signature)
+                ):
                     return copy
         return None
+
+    def _has_passed_check(self, roster: Roster) -> bool:
+        """Return whether a quorum of witnesses has answered this member under the ID of `roster`."""
+        stored = self._store.read(get_key_prefix(roster) + OWN_KEY)
+        return stored is not None and bool(msgspec.msgpack.decode(stored, type=Progress).epoch)
 
     def _read_successor(self, roster_id: bytes) -> bytes | None:
         """The key is never archived, so an unreadable archive must not fail the lookup."""
