@@ -69,6 +69,30 @@ def test_disk_that_lacks_a_vote_of_the_wide_group_abstains(simulation, disk_name
     assert send_vote.called == (disk_name == "current")
 
 
+@pytest.mark.parametrize("is_wide_check_last", [False, True])
+@pytest.mark.parametrize(("is_disk_old", "expected_causes"), [(False, []), (True, ["old-disk"])])
+def test_owner_learns_of_an_old_disk_that_only_the_wide_group_exposes(
+    simulation, is_disk_old, expected_causes, is_wide_check_last
+):
+    node, causes = simulation.nodes[MEMBER], []
+    old_disk = dict(node.disk)
+    simulation.partition([MEMBER], NEIGHBORS)
+    wide_detector = node.engine.services.vote_witnesses.detectors[1]
+    node.execute(node.host, lambda: wide_detector.record_action(None))
+    simulation.run_for(5)
+    simulation.crash(MEMBER)
+    node.disk = old_disk if is_disk_old else node.disk
+    simulation.heal()
+    simulation.partition([MEMBER], set(WIDE_GROUP) - set(NEIGHBORS) if is_wide_check_last else NEIGHBORS)
+    simulation.restart(MEMBER)
+    node.engine.owner.add_loss_listener(causes.append)
+    simulation.run_for(5)
+    simulation.heal()
+    simulation.run_for(30)
+    assert node.engine.services.rollback_detector.is_storage_intact
+    assert causes == expected_causes
+
+
 @pytest.mark.parametrize(
     ("member_count", "departed_members"),
     [

@@ -77,10 +77,19 @@ class OwnerQueries:
 
     def add_loss_listener(self, listener: Callable[[LossCause], None]) -> None:
         """Call `listener` if the disk fails its check. Its writes commit atomically with that verdict."""
-        detector = self._services.rollback_detector
-        detector.check_listeners.append(
-            lambda: listener(detector.loss_cause) if detector.loss_cause else None
+        neighbors, *other_groups = self._services.vote_witnesses.detectors
+
+        def report_other_verdict() -> None:
+            """A process that the neighbors did not answer has left its records only with another group."""
+            is_old = any(detector.loss_cause == "old-disk" for detector in other_groups)
+            if is_old and neighbors.is_ready and neighbors.loss_cause is None:
+                listener("old-disk")
+
+        neighbors.check_listeners.append(
+            lambda: listener(neighbors.loss_cause) if neighbors.loss_cause else report_other_verdict()
         )
+        for detector in other_groups:
+            detector.check_listeners.append(report_other_verdict)
 
     def has_session(self, session_id: str) -> bool:
         try:
