@@ -42,7 +42,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "A closed session has no result on {{ $labels.instance }}. Run `peermean alliance status`."
+          summary: "A session lacks a quorum on {{ $labels.instance }}. Run `peermean alliance status`."
       - alert: PeermeanSubmissionFailed
         expr: peermean_alerts{kind="submission_failed"} > 0
         for: 5m

@@ -21,6 +21,7 @@ from tests.node.support import finish_session, open_session, run_cluster, wait_u
 from tests.node.test_acknowledged_inputs import pause_nodes
 from tests.node.test_alerts import CLOCK_OFFSET_SECONDS, shift_clock
 from tests.node.test_recovery import stop_node
+from tests.node.test_restore import restore_store
 
 
 def run_status(node, *options, expected_code=ExitCode.SUCCESS):
@@ -64,6 +65,41 @@ def test_every_diagnostic_names_the_stopped_members_of_a_delayed_session(tmp_pat
         assert "alliance status" in run_command("session", "status", session_id, "--config", node.config_file)
         cluster.start()
         finish_session(clients, session_id, market)
+
+
+def test_diagnostics_do_not_count_holders_that_have_lost_the_shares_of_an_open_session(tmp_path):
+    def list_margins(expected_code=ExitCode.SUCCESS):
+        return [item["margin"] for item in run_status(node, "--json", expected_code=expected_code)["quorums"]]
+
+    def list_expected_margins(holder_count):
+        shards = open_directory(node).load_latest_roster().shard_assignment.shards
+        counts = [sum(holder < holder_count for holder in shard.holders) for shard in shards]
+        return [count - quorum for count in counts for quorum in (36, 45)]
+
+    def lose_disk(lost_node):
+        restore_store(cluster, lost_node, None)
+        wait_until(lambda: clients[0].get_node().abstaining_holders.get(lost_node.name) == "open")
+
+    with run_cluster(tmp_path, node_count=9) as cluster:
+        node, clients = cluster.nodes[0], [item.create_client() for item in cluster.nodes]
+        session_id, _ = open_session(clients, seed=1)
+        lose_disk(cluster.nodes[8])
+        lose_disk(cluster.nodes[7])
+        assert list_margins()[1:] == list_expected_margins(7)
+        assert clients[0].list_alerts() == []
+
+        stop_node(cluster.nodes[6], signal.SIGTERM)
+        assert list_margins(ExitCode.FAILURE)[1:] == list_expected_margins(6)
+        cluster.start()
+        lose_disk(cluster.nodes[6])
+        assert list_margins(ExitCode.FAILURE)[1:] == list_expected_margins(6)
+        assert run_status(node, expected_code=ExitCode.FAILURE).count("has lost its shares") == 3
+        findings = run_doctor(node, ExitCode.FAILURE)
+        assert (findings[f"session {session_id[:12]}"], findings["quorum"]) == ("delayed", "no-quorum")
+
+        clients[0].cancel_session(session_id)
+        wait_until(lambda: clients[0].get_session(session_id).is_final)
+        assert list_margins()[1:] == list_expected_margins(9)
 
 
 def test_status_shows_a_wrong_clock_and_asks_the_node_about_outbound_only_members(tmp_path, monkeypatch):

@@ -75,7 +75,7 @@ def diagnose_member(
     except PeermeanError as error:
         return [Finding("error", "invalid-configuration", "configuration", str(error))]
     member.require_node()
-    findings, neighbor_health = [check_disk(member.config.state_directory)], {}
+    findings, neighbor_health, abstentions = [check_disk(member.config.state_directory)], {}, {}
     try:
         with Client(
             member.config.api_url, member.config.token, timeout_seconds, member.config.api_certificate_file
@@ -84,7 +84,7 @@ def diagnose_member(
             findings += check_node(member.config, node, health)
             with contextlib.suppress(UnavailableError):  # A starting node has not loaded its sessions.
                 findings += map(describe_alert, client.list_alerts())
-        neighbor_health = node.neighbors
+        neighbor_health, abstentions = node.neighbors, node.abstaining_holders
     except CertificateMismatchError as error:
         findings.append(Finding("error", "api-certificate", "node", str(error)))
     except PeermeanError as error:
@@ -98,7 +98,7 @@ def diagnose_member(
         findings += describe_risks(roster)
         linked = request_linked_members(member, timeout_seconds) if probes_all_members else None
         findings += asyncio.run(
-            check_peers(roster, member.identity, timeout_seconds, linked, neighbor_health)
+            check_peers(roster, member.identity, timeout_seconds, linked, neighbor_health, abstentions)
         )
     return findings
 
@@ -191,6 +191,7 @@ async def check_peers(
     timeout_seconds: float,
     linked: Mapping[str, LinkedMember] | None,
     neighbor_health: Mapping[str, str],
+    abstentions: Mapping[str, str],
 ) -> list[Finding]:
     """Probe this member's own public address, and its neighbors. With `linked`, probe all members.
 
@@ -217,7 +218,7 @@ async def check_peers(
         members = [
             describe_member(roster, *pair, linked) for pair in zip(roster.members, results, strict=True)
         ]
-        findings.append(check_quorums(compute_margins(roster, members)))
+        findings.append(check_quorums(compute_margins(roster, members, abstentions)))
     return findings
 
 

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from peermean.alliance.member_directory import MemberDirectory, is_listed
 from peermean.api.monitoring import LinkedMember
@@ -73,7 +74,16 @@ class AllianceStatus(msgspec.Struct, frozen=True):
 def survey_alliance(member: MemberDirectory, timeout_seconds: float) -> AllianceStatus:
     roster = load_own_roster(member)
     members = survey_members(member, roster, roster.members, timeout_seconds)
-    margins = compute_margins(roster, members)
+    abstentions = {}
+    with contextlib.suppress(PeermeanError), _create_client(member, timeout_seconds) as client:
+        abstentions = client.get_node().abstaining_holders
+    margins = compute_margins(roster, members, abstentions)
+    members = [
+        replace(item, detail=f"has lost its shares of a session that is {abstentions[item.name]}")
+        if item.state == "ready" and item.name in abstentions
+        else item
+        for item in members
+    ]
     return AllianceStatus(roster.version, len(roster.light_members), members, margins)
 
 
@@ -106,15 +116,15 @@ async def probe_members(
 
 def request_linked_members(member: MemberDirectory, timeout_seconds: float) -> dict[str, LinkedMember]:
     """Return the node's view of itself and of the outbound-only members, or nothing if it is down."""
-    config = member.config
-    with (
-        contextlib.suppress(PeermeanError),
-        Client(
-            config.api_url, config.token, timeout_seconds + NODE_POLL_SECONDS, config.api_certificate_file
-        ) as client,
-    ):
+    timeout_seconds += NODE_POLL_SECONDS
+    with contextlib.suppress(PeermeanError), _create_client(member, timeout_seconds) as client:
         return {item.name: item for item in client.list_linked_members()}
     return {}
+
+
+def _create_client(member: MemberDirectory, timeout_seconds: float) -> Client:
+    config = member.config
+    return Client(config.api_url, config.token, timeout_seconds, config.api_certificate_file)
 
 
 def describe_member(
@@ -138,19 +148,31 @@ def describe_member(
     return MemberStatus(member.name, state, detail, item.release, item.clock_offset_seconds)
 
 
-def compute_margins(roster: Roster, members: Sequence[MemberStatus]) -> list[QuorumMargin]:
-    """`members` are all full members, in the roster's order."""
+def compute_margins(
+    roster: Roster, members: Sequence[MemberStatus], abstentions: Mapping[str, str] | None = None
+) -> list[QuorumMargin]:
+    """`members` are all full members, in the roster's order. `abstentions` are `NodeInfo.abstaining_holders`.
+
+    A shard's margins are those of the oldest session that needs the quorum.
+    """
+    stages = [(abstentions or {}).get(member.name) for member in members]
     ready, unknown = (
         [index for index, member in enumerate(members) if member.state == state]
         for state in ("ready", "unknown")
     )
     margins = [QuorumMargin("vote", len(ready), roster.quorum, len(ready) - roster.quorum, len(unknown))]
     for index, shard in enumerate(roster.shard_assignment.shards):
-        count, unknown_count = shard.count_share_indexes(ready), shard.count_share_indexes(unknown)
-        margins += [
-            QuorumMargin(f"shard {index} {name}", count, quorum, count - quorum, unknown_count)
-            for name, quorum in (("read", READ_QUORUM), ("write", WRITE_QUORUM))
-        ]
+        for name, quorum, usable_stages in (
+            ("read", READ_QUORUM, (None,)),
+            ("write", WRITE_QUORUM, (None, "closed")),
+        ):
+            count, unknown_count = (
+                shard.count_share_indexes([item for item in holders if stages[item] in usable_stages])
+                for holders in (ready, unknown)
+            )
+            margins.append(
+                QuorumMargin(f"shard {index} {name}", count, quorum, count - quorum, unknown_count)
+            )
     return margins
 
 

@@ -170,7 +170,8 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
     `duplicate_keys` names the members of which two nodes ran in the last minute, and `silent_links` those
     whose connection is open but does not answer. `pending_inputs` are the sessions whose `input_state` is
     `pending`, or that await a standing submission or further passes from this node. While it has none,
-    switching the node off changes no input.
+    switching the node off changes no input. `abstaining_holders` have lost or restored their disks, and hold
+    no shares for an unfinished session from before: an `open` one, or only `closed` ones.
     """
 
     name: str
@@ -185,12 +186,14 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
     duplicate_keys: list[str] = []
     silent_links: list[str] = []
     pending_inputs: list[str] = []
+    abstaining_holders: dict[str, Literal["open", "closed"]] = {}
     token_role: Annotated[Role, Meta(description="The role of the token of this request.")] = "admin"
 
 
 class MemberRecord(msgspec.Struct, frozen=True, kw_only=True):
     """One member's absences and accusations in the reported sessions.
 
+    `absent_count` counts the results with neither its input nor its signature, if its node is not ready now.
     `accusations` are part of certified results. `observations` are this node's own, and prove nothing.
     """
 

@@ -69,7 +69,7 @@ def _print_status(status: "AllianceStatus", lists_all_members: bool) -> None:
     rows = [
         (item.name, item.state, item.release, _format_clock(item), item.detail)
         for item in members
-        if lists_all_members or item.state != "ready" or _has_wrong_clock(item)
+        if lists_all_members or item.state != "ready" or item.detail or _has_wrong_clock(item)
     ]
     if rows:
         print()

@@ -191,6 +191,8 @@ class Node:
         state_loss = self.sessions.describe_state_loss(
             item.topic for item in self.config.standing_submissions
         )
+        abstentions = current.engine.chain.abstentions.list_abstaining_holders() if current else {}
+        members = current.roster.members if current else ()
         return NodeInfo(
             name=self.identity.name,
             version=SOFTWARE_VERSION,
@@ -212,6 +214,9 @@ class Node:
             duplicate_keys=duplicate_names,
             silent_links=self.engines.transport.list_silent_members(),
             pending_inputs=list(dict.fromkeys(self.sessions.list_pending_inputs() + due_ids)),
+            abstaining_holders={
+                members[index].name: "open" if is_open else "closed" for index, is_open in abstentions.items()
+            },
         )
 
     async def _install_rosters(self) -> None:

@@ -15,6 +15,7 @@ from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.protocol.engine.engine import Engine
+from peermean.protocol.engine.status import UNWRITABLE_REASON
 from peermean.statistics.names import normalize_session_name
 from peermean.storage.session_table import SessionFilter
 
@@ -89,7 +90,7 @@ class AlertMonitor:
         return any(item.has_input and item.status != "refused" for item in sessions)
 
     def _list_conditions(self, session: SessionInfo) -> Iterator[tuple[AlertKind, str]]:
-        if session.status == "delayed":
+        if session.status == "delayed" or UNWRITABLE_REASON in (session.reason or ""):
             yield "delayed", session.reason or ""
         if session.input_state == "pending":
             yield "submission_pending", _PENDING_REASON

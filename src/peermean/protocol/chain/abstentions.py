@@ -100,6 +100,19 @@ class Abstentions(Component):
             for shard_index, slot_number in slot_numbers.items()
         )
 
+    def list_abstaining_holders(self) -> dict[int, bool]:
+        """Map each holder that abstains in a session without all snapshots to whether an open one is."""
+        first_numbers = {False: math.inf, True: math.inf}  # By whether the session is open.
+        for session_id in self._sessions.list_sessions(*_UNDECIDED_STAGES) if self._abstentions else ():
+            state = self._sessions.states[session_id]
+            if (is_open := state.stage is SessionStage.OPEN) or self._pool.list_missing_shards(session_id):
+                first_numbers[is_open] = min(first_numbers[is_open], state.admission.slot_number)
+        return {
+            holder: item.slot_number >= first_numbers[True]
+            for holder, item in sorted(self._abstentions.items())
+            if item.slot_number >= min(first_numbers.values())
+        }
+
     def handle_link_loss(self, peer: int) -> None:
         if peer in self._unsent_holders:
             self._unsent_holders[peer] = set(self._abstentions)
