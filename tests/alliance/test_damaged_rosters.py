@@ -130,3 +130,5 @@ def test_altered_first_file_gives_way_to_a_copy_that_the_neighbors_have_run(tmp_
                 assert [item.id for item in client.get_node().rosters] == [expected.roster_id.hex()]
                 if expected is roster:
                     wait_for_version([node], 2)
+                if file_roster is roster:  # Unlike readiness, an acknowledgement follows a durable check.
+                    alliance.submit_cost(alliance.announce_session("van"), 5)
