@@ -1,7 +1,9 @@
 """An API that has stopped serves no connection, whenever that was accepted."""
 
 import asyncio
+import signal
 import socket
+from urllib.parse import urlsplit
 
 import pytest
 import uvloop
@@ -9,6 +11,9 @@ from aiohttp import web
 
 from peermean.node.http.arrivals import add_arrival_tracker
 from peermean.node.http.listener import accept_connections
+from tests.node.support import read_log_events, run_cluster
+from tests.node.test_acknowledged_inputs import pause_nodes
+from tests.node.test_recovery import stop_node
 
 READ_TIMEOUT_SECONDS = 30
 REQUEST = b"GET / HTTP/1.1\r\nHost: node\r\n\r\n"
@@ -45,3 +50,38 @@ async def connect_before_stop(iteration_count):
 @pytest.mark.parametrize("iteration_count", range(8))
 def test_connection_that_is_accepted_during_a_restart_is_closed(iteration_count):
     assert uvloop.run(connect_before_stop(iteration_count)) == b""
+
+
+async def request_before_stop(iteration_count):
+    application = web.Application()
+    add_arrival_tracker(application)
+    runner = web.AppRunner(application, shutdown_timeout=0.1)
+    await runner.setup()
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = probe.getsockname()
+    async with accept_connections(runner, *address, None):
+        client = socket.create_connection(address)
+        client.sendall(REQUEST)
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+    await runner.cleanup()
+    client.close()
+
+
+@pytest.mark.parametrize("iteration_count", range(8))
+def test_request_that_arrives_during_a_stop_logs_no_error(iteration_count, caplog):
+    uvloop.run(request_before_stop(iteration_count))
+    assert [record.getMessage() for record in caplog.records if record.levelname == "ERROR"] == []
+
+
+def test_client_that_leaves_before_100_continue_causes_no_error(tmp_path):
+    with run_cluster(tmp_path, node_count=9) as cluster:
+        node = cluster.nodes[0]
+        url = urlsplit(node.api_url)
+        with pause_nodes([node]), socket.create_connection((url.hostname, url.port)) as client:
+            client.sendall(
+                b"PUT / HTTP/1.1\r\nHost: node\r\nExpect: 100-continue\r\nContent-Length: 9\r\n\r\n"
+            )
+        node.create_client().get_node()
+        stop_node(node, signal.SIGTERM)
+        assert not [event for event in read_log_events(node) if event.startswith("Error handling")]

@@ -15,6 +15,9 @@ from aiohttp import web
 
 from peermean.node.http.arrivals import TRACKER_KEY
 
+HANDSHAKE_TIMEOUT_SECONDS = 0.2
+"""How long a stop waits for the accepted connections that have no handler yet."""
+
 
 class _Handover(asyncio.Protocol):
     def __init__(self, on_socket: Callable[[socket.socket], None]) -> None:
@@ -61,7 +64,14 @@ async def accept_connections(
             yield
         finally:
             is_stopped = True
-            for task in tasks:
-                task.cancel()
-            for connection in pending_connections:  # A task that is cancelled before its start never runs.
-                connection.close()
+            try:
+                # A cancellation closes the transport without notice to a handler that already has a request.
+                if tasks:
+                    await asyncio.wait(tasks, timeout=HANDSHAKE_TIMEOUT_SECONDS)
+            finally:
+                for task in tasks:
+                    task.cancel()
+                for (
+                    connection
+                ) in pending_connections:  # A task that is cancelled before its start never runs.
+                    connection.close()

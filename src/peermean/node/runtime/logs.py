@@ -86,3 +86,9 @@ def configure_logging(level: str) -> None:
     logging._srcfile = None  # The documented way to skip the search for the caller, which no line shows.
     logging.logThreads = logging.logProcesses = logging.logMultiprocessing = False
     logging.captureWarnings(True)
+    logging.getLogger("aiohttp.server").addFilter(_is_server_fault)
+
+
+def _is_server_fault(record: logging.LogRecord) -> bool:
+    """aiohttp logs an error if a client that sent `Expect: 100-continue` has left before the answer."""
+    return not (record.exc_info and isinstance(record.exc_info[1], ConnectionError))
