@@ -137,5 +137,12 @@ def test_committed_input_is_not_called_missing_after_a_lost_disk(browser, cluste
         show_session(page, session_id)
         expect(card := get_submission_card(page)).to_contain_text("Committed.")
         expect(card).not_to_contain_text("Loading")
-        text = card.inner_text()
-    assert "submitted nothing" not in text
+        assert "submitted nothing" not in card.inner_text()
+        assert "not submitted" not in page.locator("nav [aria-current]").inner_text()
+        select_file(page, "lane,cost\nDAL-LAX,99999\n")
+        click_button(page, "Submit")
+        rejection = page.get_by_role("status").filter(has_text="was not submitted.")
+        assert "Your earlier submission still counts." in rejection.inner_text()
+        page.goto(f"{node.api_url}/#/members")
+        expect(page.get_by_role("region", name="Neighbors")).to_be_visible()
+        assert page.locator(f"#open-session:not([hidden]) a[href$='{session_id}']").count() == 0

@@ -50,10 +50,16 @@ export function createSessionBadge(session) {
   return createBadge(describeStatus(session));
 }
 
+/** The holders can have an input of which this node has lost its copy. */
+export function hasSubmitted({ has_input, input_state }) {
+  return has_input || input_state === "committed";
+}
+
 /** Return the label of this member's input in the session list, or null if it has none. */
-export function describeParticipation({ status, has_input, input_state, is_counted }) {
+export function describeParticipation(session) {
+  const { status, input_state, is_counted } = session;
   if (input_state === "pending") return "pending";
-  if (status === "open") return has_input ? "submitted" : "not submitted";
+  if (status === "open") return hasSubmitted(session) ? "submitted" : "not submitted";
   return is_counted === false ? "not counted" : null;
 }
 
@@ -105,13 +111,13 @@ export function createInputStateGuidance({ input_state }) {
   return input_state === "committed" && createGuidance("success", "Committed.", text);
 }
 
-export function createDelayGuidance({ reason, has_input, input_state }) {
-  const isSaved = has_input && input_state !== "pending";
+export function createDelayGuidance(session) {
+  const isSaved = hasSubmitted(session) && session.input_state !== "pending";
   const ownInput = isSaved ? "Your submission is saved; do not send it again. " : "";
   const text =
     `The session continues by itself when enough nodes answer. ${ownInput}Keep your node running. ` +
     "If this lasts, ask the organizer to contact the members that are offline.";
-  return createGuidance("warning", "Waiting for other members.", text, reason);
+  return createGuidance("warning", "Waiting for other members.", text, session.reason);
 }
 
 export function createCancellationGuidance({ reason }) {
@@ -122,10 +128,11 @@ export function createCancellationGuidance({ reason }) {
 }
 
 /** Say nothing if the session has, or will have, no result that counts the stored submission. */
-function describeStoredInput({ has_input, input_state, status, is_counted, is_cancellation_pending }) {
+function describeStoredInput(session) {
+  const { has_input, input_state, status, is_counted, is_cancellation_pending } = session;
   if (input_state === "pending") return "";
   if (status === "refused" || is_cancellation_pending || (has_input && is_counted === false)) return "";
-  return has_input ? "Your earlier submission still counts." : "You have no submission.";
+  return hasSubmitted(session) ? "Your earlier submission still counts." : "You have no submission.";
 }
 
 /** After a lost connection or a server error, the node may have stored the file. */

@@ -1,7 +1,7 @@
 // The sidebar: one page of the session list with its search, and the neighbors.
 
 import { createBadge, createElement, createNote, createToolbar, replaceChildren, updateChildren } from "./dom.js";
-import { createSessionBadge, describeParticipation, formatSessionLabel } from "./guidance.js";
+import { createSessionBadge, describeParticipation, formatSessionLabel, hasSubmitted } from "./guidance.js";
 import { ANNOUNCEMENT_ROUTE, MEMBERS_ROUTE, SESSION_ROUTE } from "./routes.js";
 
 const PAGE_SIZE = 50;
@@ -25,7 +25,7 @@ function createNeighborLink([name, health]) {
 /** A phone hides the list, so its header links to the newest session that awaits a submission. */
 function showOpenSession(sessions) {
   const element = document.querySelector("#open-session");
-  const session = sessions.findLast(({ status, has_input }) => status === "open" && !has_input);
+  const session = sessions.findLast((item) => item.status === "open" && !hasSubmitted(item));
   const href = SESSION_ROUTE + session?.id;
   element.hidden = !session || location.hash === href;
   if (session) replaceChildren(element, createLink(href, `${formatSessionLabel(session)} awaits your costs`));

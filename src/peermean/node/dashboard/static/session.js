@@ -25,6 +25,7 @@ import {
   createSessionBadge,
   describeLateRejection,
   formatSessionLabel,
+  hasSubmitted,
   translateError,
 } from "./guidance.js";
 import { createNextPeriodButton, createOrganizerCard, createStepAfterRefusal } from "./organizing.js";
@@ -94,9 +95,9 @@ async function createFinalCards(session, spec, node) {
   return [cards, createConstraintsCard(spec, result.protections?.unapplied_constraints)];
 }
 
-function describeInput({ has_input, input_state }) {
-  if (input_state === "pending") return "Your company's latest submission or withdrawal is pending.";
-  return `Your company has ${has_input || input_state === "committed" ? "" : "not "}submitted its costs.`;
+function describeInput(session) {
+  if (session.input_state === "pending") return "Your company's latest submission or withdrawal is pending.";
+  return `Your company has ${hasSubmitted(session) ? "" : "not "}submitted its costs.`;
 }
 
 /** The body is replaced only when this value changes, which preserves the state of its form and tables. */
@@ -154,8 +155,9 @@ export function createSessionView(sessionId) {
   async function handleAttempt(failure) {
     // A second request to a node that does not answer would only delay the error.
     const hasInput = failure?.error.status === 0 ? undefined : await submission.refresh();
-    // The last poll may predate the acknowledgement of the previous submission.
-    const isStale = failure?.error.status && (renderedSession.input_state === "pending" || failure.isStored());
+    // The last poll may predate the acknowledgement of the previous submission or withdrawal.
+    const isUnsettled = renderedSession.input_state === "pending" || (hasInput === false && hasSubmitted(renderedSession));
+    const isStale = failure?.error.status && (isUnsettled || failure.isStored());
     const latestSession = isStale ? await findSession(sessionId).catch(() => null) : null;
     failedAttempt = failure;
     if (failure === null) submission.forgetWithdrawal();
