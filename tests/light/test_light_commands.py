@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
@@ -302,6 +303,26 @@ def test_member_with_a_replaced_key_reads_old_results_and_keeps_its_budget(clust
         assert "unlucky" in client.wait_for_result(first_id, 60).counted
     second_id = open_session(cluster, "lost-key", slice(0), mode="protected", period="2")
     assert submit_costs(config_file, second_id).exposure.used_count == 2
+
+
+def test_replaced_key_keeps_its_budget_after_many_sessions_without_it(cluster, tmp_path):
+    lost_file = join_light_member(cluster, tmp_path / "lost", "absent")
+    first_id = open_session(cluster, "many-sessions", mode="protected")
+    submit_costs(lost_file, first_id)
+    close_session(cluster, first_id)
+    roster = load_latest_roster(load_config(lost_file).roster_directory)
+
+    def cancel_new_session(number):
+        with cluster.nodes[0].create_client() as client:
+            client.cancel_session(open_session(cluster, "many-sessions", slice(0), period=f"later {number}"))
+
+    with ThreadPoolExecutor(20) as pool:
+        list(pool.map(cancel_new_session, range(roster.policy.session_policy.exposure_budget)))
+    run_command("init", "absent", "--light", "--directory", tmp_path / "new")
+    approve_changes(cluster, "--update", tmp_path / "new" / "absent.request.json")
+    config_file = install_latest_roster(cluster, tmp_path / "new")
+    last_id = open_session(cluster, "many-sessions", slice(0), mode="protected", period="2")
+    assert submit_costs(config_file, last_id).exposure.used_count == 2
 
 
 def test_invited_light_member_joins_and_submits(cluster, tmp_path):

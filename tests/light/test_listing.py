@@ -129,3 +129,40 @@ def test_gateways_of_earlier_versions_list_the_sessions_that_new_nodes_lack(limi
         listed = page.sessions + listed
     assert listed == sessions
     assert lister.list_sources(bytes.fromhex(sessions[0].id)) == groups[1]
+
+
+def create_lister_after_turnover(member_count, answer_count):
+    """`member_count` gateways of version 1 remain, of which `answer_count` answer."""
+    sessions = [SESSIONS[0], replace(SESSIONS[1], roster_version=2)]
+    lister = create_lister([ListedPage(sessions[1:], False, {}, 2)] * 8)
+    earlier_pages = [ListedPage(sessions, False)] * answer_count + [None] * (member_count - answer_count)
+    process = lister._process
+    process.gateways.query_gateway = AsyncMock(
+        side_effect=lambda page, request, _: (
+            page and replace(page, sessions=[item for item in page.sessions if is_selected(item, request)])
+        )
+    )
+    process.rosters.latest.version = 2
+    process.rosters.check_not_refused = lambda: None
+    process.rosters.list_earlier_gateways = AsyncMock(return_value=earlier_pages)
+    return lister, sessions
+
+
+def is_selected(session, request):
+    return session.id.startswith(request.selection.id_prefix)
+
+
+@pytest.mark.parametrize(("member_count", "answer_count"), [(3, 3), (3, 2), (4, 2), (8, 3), (8, 0)])
+def test_absent_earlier_gateways_block_no_list_and_are_reported(member_count, answer_count, caplog):
+    lister, sessions = create_lister_after_turnover(member_count, answer_count)
+    is_complete = answer_count > 2
+    assert asyncio.run(lister.list_sessions(SessionListQuery())).sessions == sessions[not is_complete :]
+    assert ("may omit sessions of roster version 1" in caplog.text) != is_complete
+
+
+def test_absent_earlier_gateways_block_only_the_search_for_an_id_without_a_match():
+    lister, sessions = create_lister_after_turnover(3, 2)
+    query = SessionListQuery(limit=2, id_prefix=sessions[1].id[:12])
+    assert asyncio.run(lister.list_sessions(query)).sessions == sessions[1:]
+    with pytest.raises(UnavailableError, match="only 2 gateways"):
+        asyncio.run(lister.list_sessions(SessionListQuery(id_prefix=sessions[0].id)))

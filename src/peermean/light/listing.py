@@ -4,6 +4,7 @@ Each gateway orders the sessions by their arrival there, and other gateways may 
 cursor is no position in any list: the store keeps which sessions the pages before it have returned.
 """
 
+import logging
 import time
 from collections import defaultdict
 from collections.abc import Sequence
@@ -26,7 +27,12 @@ from peermean.protocol.core.frames import encode
 
 MAX_CURSOR_COUNT = 16
 _CURSOR_KEY = "light/cursors"
+_INCOMPLETE_WARNING = (
+    "warning: the list may omit sessions of roster version %d or earlier, because only %d of that version's "
+    "gateways have answered"
+)
 _STATUS_RANKS = {"open": 0, "running": 1, "delayed": 1, "refused": 2, "done": 2}
+_logger = logging.getLogger(__name__)
 
 
 class _Cursor(msgspec.Struct, array_like=True, frozen=True):
@@ -71,21 +77,27 @@ class SessionLister:
     async def poll_sessions(self, query: SessionListQuery, is_optional: bool = False) -> ListedPage:
         """Merge the newest `query.limit` matches of each gateway. It ignores `query.cursor`.
 
-        A node has no session from before it joined, so the gateways of earlier versions supply those. With
-        `is_optional`, the page omits them if too few of these answer.
+        A node has no session from before it joined, so the gateways of earlier versions supply those. Few
+        of these may still be members, so if too few answer, a list omits their sessions with a warning. With
+        `is_optional`, or once `query.id_prefix` has a match, none of their errors is raised.
         """
         rosters = self._process.rosters
         version = rosters.latest.version
-        merged = await self._poll_group(rosters.list_gateways(), version, query)
+        gateways = rosters.list_gateways()
+        merged = self._merge_group(gateways, version, await self._poll_group(gateways, query))
         while (version := merged.first_version - 1) and not (
             merged.has_older or query.id_prefix in merged.age_seconds
         ):
             try:
                 if len(gateways := await rosters.list_earlier_gateways(version)) <= FAULT_BOUND:
                     break
-                earlier = await self._poll_group(gateways, version, query)
+                pages = await self._poll_group(gateways, query)
+                if len(pages) <= FAULT_BOUND and not (is_optional or query.id_prefix):
+                    _logger.warning(_INCOMPLETE_WARNING, version, len(pages))
+                    break
+                earlier = self._merge_group(gateways, version, pages)
             except UnavailableError:
-                if is_optional:
+                if is_optional or (query.id_prefix and merged.sessions):
                     break
                 raise
             sessions = [item for item in earlier.sessions if item.id not in merged.age_seconds]
@@ -100,13 +112,15 @@ class SessionLister:
         """Return the gateways that have listed the session, or else the current ones."""
         return self._sources.get(session_id.hex()) or self._process.rosters.list_gateways()
 
-    async def _poll_group(self, gateways: list[Member], version: int, query: SessionListQuery) -> ListedPage:
+    async def _poll_group(self, gateways: list[Member], query: SessionListQuery) -> list[ListedPage]:
+        fetches = [partial(self._fetch_sessions, item, query) for item in gateways]
+        return await poll_sources(fetches, list_claims, awaits_all=True)
+
+    def _merge_group(self, gateways: list[Member], version: int, pages: list[ListedPage]) -> ListedPage:
         """At most `FAULT_BOUND` of one version's gateways cheat, so each version's are merged separately.
 
         They were members in `version`, so a later `first_version` excuses no missing session of it.
         """
-        fetches = [partial(self._fetch_sessions, item, query) for item in gateways]
-        pages = await poll_sources(fetches, list_claims, awaits_all=True)
         if len(pages) <= FAULT_BOUND:
             self._process.rosters.check_not_refused()
             raise UnavailableError(f"only {len(pages)} gateways have listed their sessions; retry")

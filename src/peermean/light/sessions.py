@@ -34,6 +34,7 @@ from peermean.protocol.lineage.restrictions import create_restriction_error, fin
 from peermean.protocol.register.writer import InputState
 from peermean.protocol.sessions.announcement import decode_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
+from peermean.protocol.sessions.exposure import SECONDS_PER_DAY, WINDOW_DAYS
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sessions.request_rules import (
     create_closed_error,
@@ -247,13 +248,13 @@ class LightSessions:
     async def _settle_locks(self, info: SessionInfo) -> None:
         """Fetch the outcomes that may release a lock, or may count an input that the store lacks.
 
-        A replaced or outdated store also charges the topic's latest results to the exposure budget. The
-        files of one operation share each query.
+        A replaced or outdated store also charges the topic's results of the last year to the exposure budget.
+        The files of one operation share each query.
         """
         queries = [SessionListQuery(topic=info.topic, period=info.period, normalize=True)]
+        topic_query = SessionListQuery(topic=info.topic)
         if not self._store.read(COMPLETE_KEY):
-            limit = self._rosters.latest.policy.session_policy.exposure_budget
-            queries.append(SessionListQuery(min(limit, light.MAX_LISTED_SESSION_COUNT), topic=info.topic))
+            queries.append(topic_query)
         queries += [
             SessionListQuery(id_prefix=key) for key in self._requests.list_sessions() if key != info.id
         ]
@@ -261,11 +262,15 @@ class LightSessions:
             others = (await self._lister.poll_sessions(query, is_optional=True)).sessions
             if query.id_prefix and not others:
                 await self._settle_lost_session(query.id_prefix)
-            for other in others:
+            for other in filter(self._may_be_charged, others) if query is topic_query else others:
                 if other.is_final:
                     await self._load_session(other)
                     self._requests.delete_request(other.id)
             self._settled_queries.append(query)
+
+    def _may_be_charged(self, info: SessionInfo) -> bool:
+        last_seconds = max(self._lister.announcement_times[info.id], info.finished_at or 0)
+        return info.status == "done" and last_seconds > time.time() - WINDOW_DAYS * SECONDS_PER_DAY
 
     async def _settle_lost_session(self, session_id: str) -> None:
         """Release the lock of a session that the nodes have forgotten in a joint restore."""
