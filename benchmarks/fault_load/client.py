@@ -41,6 +41,8 @@ MIN_OPEN_SECONDS = 1.0
 RESULT_BODY_COPIES = 2
 MAX_SESSIONS_PER_CERTIFICATE = 40
 """An owner verifies the outcome of one session in this many, or more in a small cluster."""
+APPROVAL_REQUEST = re.compile(rb"set approve_terms to ([0-9a-f]+)")
+"""A file with few lanes can resemble one of another topic by chance. Its owner then approves the terms."""
 
 
 class NoAnswerError(Exception):
@@ -424,6 +426,9 @@ class Owner:
             raise NoAnswerError(f"{method} {url}") from error
         if status in (HTTPStatus.OK, allowed_error):
             return status, body
+        if status == HTTPStatus.BAD_REQUEST and "?" not in path and (match := APPROVAL_REQUEST.search(body)):
+            approving_path = f"{path}?approve_terms={match[1].decode()}"
+            return await self._send_request(method, approving_path, content, allowed_error)
         if status != HTTPStatus.SERVICE_UNAVAILABLE:
             self._write_event(record.NodeError(self._member, f"{method} {url} returned {status}: {body!r}"))
         raise NoAnswerError(f"{method} {url} returned {status}")
