@@ -1,0 +1,22 @@
+# A standing rule fixed the bands of a whole series
+
+- **Found by** the design of [the admission](../admission.md), as a limit.
+- **Symptom.** An organizer announced three periods ahead. One member's rule submitted to all three within seconds, so none had a history.
+- **Cause.** An input has its session admitted, and a rule submitted as soon as it had a file. With `date_column`, a future day or week even got a placeholder.
+- **Fix.** A rule does not submit to an unadmitted session while its organizer has an unfinished one of the topic that closes at least 12 hours earlier. It waits for at most an hour after that deadline, and not at all once the session is admitted.
+  The wait depends on no data of the member, so it shows the organizer nothing.
+- **A fault of the first version,** found by reading it. It also waited during the session's period, after which a week-to-date export no longer has the rows. A rule with `date_column` or `{period}` now waits only for a calendar period that has not begun.
+  Its session can therefore lack the results of the sessions that are still open when the period begins, typically one.
+- **Test.** `tests/node/test_standing_series.py`. Without the fix, the histories are `[None, None, None]`. A test in `test_standing_periods.py` now cancels its session, for which the rule would wait in the next tests.
+- **Cost.** The node must run at some time between the two deadlines, as if the session had been announced then. `node status` lists it as pending. If the organizer closes the later session first and nobody has submitted by hand, it is refused.
+
+## What stays open
+
+A member that submits by hand still fixes the history, and so does a rule in a series without `closes_at`. These options were rejected by argument, and not built:
+
+| Option | Why not |
+|---|---|
+| A rule also waits without `closes_at` | Nothing tells a series from sessions that close together, which would then be refused without inputs |
+| Voters reject an early request | The submissions that 0.5.0 accepts would fail. Honest members need the same request for concurrent sessions |
+| The node keeps an early input until the admission | It cannot be acknowledged, because a lost disk would lose it |
+| An early admission uses no history | One member would then remove the bands instead of ageing them |
