@@ -9,7 +9,6 @@ The proposer may cheat, so every rounding error that its numbers can enlarge cou
 The permitted gap follows the costs near the prices, not the ranges (journal/price-check.md).
 """
 
-from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -22,6 +21,9 @@ from peermean.statistics.vector.columns import Interval
 # Relative to the variation of a cluster's cost near the prices.
 MAX_DUALITY_GAP = 1e-11
 _MAX_MULTIPLIER = 1e30
+# No rounding error can hide slack in a row that is violated by more. This share of it still counts, which
+# limits the multipliers, and so the tolerance that a proposer can add with dependent rows.
+_MIN_ERROR_SHARE = 0.01
 
 
 @dataclass(frozen=True)
@@ -109,14 +111,15 @@ class JointProblem:
         prices = solution.prices
         radii = np.maximum(np.abs(prices), self.constraints.magnitudes)
         # A violated limit costs nothing: the prices are then optimal for a limit moved by the violation.
-        slack_costs = self._add_slack_costs(solution, lambda costs: np.maximum(costs, 0))
+        costs, errors = self._compute_row_costs(solution)
+        slack_costs = self._add_row_values(np.maximum(costs + errors, _MIN_ERROR_SHARE * errors))
         return (
             self._compute_gains(solution, np.clip(self.knots, prices - radii, prices + radii)) + slack_costs
         )
 
     def compute_gaps(self, solution: Solution) -> FloatArray:
         """Return for each lane the duality gap of its cluster, with violations priced like slack."""
-        return self._compute_gains(solution, self.knots) + self._add_slack_costs(solution, np.abs)
+        return self._compute_gains(solution, self.knots) + self._add_slack_costs(solution)
 
     def bound_prices(
         self, solution: Solution, lowest_slopes: FloatArray, highest_slopes: FloatArray
@@ -137,7 +140,7 @@ class JointProblem:
             (-(highest_slopes / self.cost_scales + shifts + errors) * (splits - starts))[::-1]
         )
         falls = -np.minimum(np.minimum(rises_above.min(axis=0), rises_below.min(axis=0)), 0)
-        slack_costs = self._add_slack_costs(solution, np.abs)
+        slack_costs = self._add_slack_costs(solution)
         budgets = self.add_over_clusters(falls) - falls + slack_costs + MAX_DUALITY_GAP
         lower = np.where(rises_below[::-1] > budgets, starts, starts[0]).max(axis=0)
         return lower, np.where(rises_above > budgets, stops, stops[-1]).min(axis=0)
@@ -158,12 +161,16 @@ class JointProblem:
         gains += _integrate_positive_part(errors - slopes, self.curvatures, stops - splits)
         return self.add_over_clusters(_add_rows(gains))
 
-    def _add_slack_costs(self, solution: Solution, charge: Callable[[FloatArray], FloatArray]) -> FloatArray:
-        """`charge` gets each multiplier times the distance to its limit, which is negative if violated."""
+    def _add_slack_costs(self, solution: Solution) -> FloatArray:
+        """A violation counts like slack."""
+        costs, errors = self._compute_row_costs(solution)
+        return self._add_row_values(np.abs(costs) + errors)
+
+    def _compute_row_costs(self, solution: Solution) -> tuple[FloatArray, FloatArray]:
+        """Return each multiplier times its row's slack, negative if violated, and its rounding error."""
         constraints, multipliers, prices = self.constraints, solution.multipliers, solution.prices
         costs = multipliers * (constraints.select_limits(multipliers) - constraints.multiply_prices(prices))
-        errors = np.abs(multipliers) * constraints.bound_product_rounding(prices)
-        return self._add_row_values(charge(costs) + errors)
+        return costs, np.abs(multipliers) * constraints.bound_product_rounding(prices)
 
     def _add_row_values(self, values: FloatArray) -> FloatArray:
         """Return for each lane the sum of `values` over the rows of its cluster."""

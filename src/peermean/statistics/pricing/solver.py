@@ -5,6 +5,7 @@ optimum fills each lane's segments in order.
 
 Clarabel's status is ignored. Under any status the last iterate counts only if it passes `is_optimal`.
 Its error is relative to the variables' ranges, so a cluster that fails is solved again in a narrower box.
+A problem with too many segments for the worker's memory is first solved on subsets of them.
 """
 
 import itertools
@@ -18,6 +19,7 @@ from scipy import sparse
 
 from peermean.statistics.pricing.constraints import MAX_VIOLATION, PriceConstraints
 from peermean.statistics.pricing.joint_problem import JointProblem, Solution
+from peermean.statistics.pricing.piecewise import get_rows
 from peermean.statistics.pricing.prices import SummedCost
 from peermean.statistics.spec import BooleanArray, FloatArray
 
@@ -31,6 +33,11 @@ _SOLVER_OPTIONS: tuple[dict[str, object], ...] = (
 _MAX_INITIAL_VIOLATION = MAX_VIOLATION / 10
 _BOX_SHRINK_FACTOR = 1e-3
 """Far above the solver's relative error, so that the next box still contains the optimum."""
+_MAX_VARIABLE_COUNT = 200_000
+"""Clarabel needs about 1.8 KiB per variable, and the worker has 512 MiB."""
+_WINDOW_VARIABLE_COUNT = 160_000
+"""It leaves memory for the dense factors of overlapping constraints."""
+_MAX_WINDOW_COUNT = 30
 
 
 def minimize_cost(cost: SummedCost) -> Solution:
@@ -85,9 +92,12 @@ def _solve_clusters(
     problem: JointProblem, max_violation: float, find_solved_lanes: Callable[[Solution], BooleanArray]
 ) -> Solution:
     """Keep the solution of each cluster that passes, and try again for the others."""
-    constraints, (lane_clusters, row_clusters) = problem.constraints, problem.constraints.clusters
+    constraints = problem.constraints
     solution = Solution(problem.knots[0], np.zeros(constraints.row_count))
     is_solved = np.zeros(len(constraints.lanes), np.bool_)
+    if np.count_nonzero(np.diff(problem.knots, axis=0)) > _MAX_VARIABLE_COUNT:
+        solution = _solve_in_windows(problem)
+        is_solved = find_solved_lanes(solution)
     range_widths = problem.add_over_clusters(np.ptp(problem.knots, axis=0))
     min_radii = _BOX_SHRINK_FACTOR**2 * problem.add_over_clusters(constraints.magnitudes)
     # Try the exact limits, then relaxed ones: an interior-point method can stall without an interior.
@@ -96,13 +106,51 @@ def _solve_clusters(
         while is_selected.any():
             box = solution.prices + np.outer([-1, 1], radii * is_selected)
             attempt = _run_solver(problem, np.clip(problem.knots, *box), relaxation, options)
-            is_selected_row = np.isin(row_clusters, lane_clusters[is_selected])
-            solution = Solution(
-                attempt.prices, np.where(is_selected_row, attempt.multipliers, solution.multipliers)
-            )
+            solution = _merge_solutions(constraints, solution, attempt, is_selected)
             is_solved, radii = find_solved_lanes(solution), _BOX_SHRINK_FACTOR * radii
             is_selected = ~is_solved & (radii > min_radii)
     return solution
+
+
+def _merge_solutions(
+    constraints: PriceConstraints, solution: Solution, attempt: Solution, is_selected: BooleanArray
+) -> Solution:
+    """`attempt` has kept the prices of `solution` outside the clusters of the lanes in `is_selected`."""
+    lane_clusters, row_clusters = constraints.clusters
+    is_selected_row = np.isin(row_clusters, lane_clusters[is_selected])
+    return Solution(attempt.prices, np.where(is_selected_row, attempt.multipliers, solution.multipliers))
+
+
+def _solve_in_windows(problem: JointProblem) -> Solution:
+    """Solve a coarser problem, and then repeatedly the segments around the latest prices.
+
+    The costs are convex, so an optimum that touches no end of its windows is that of the whole problem.
+    """
+    knots, is_selected = problem.knots, np.ones(problem.knots.shape[1], np.bool_)
+    coarse_problem = _merge_segments(problem, max(_WINDOW_VARIABLE_COUNT // len(is_selected), 1))
+    solution = _run_solver(coarse_problem, coarse_problem.knots, 0, _SOLVER_OPTIONS[0])
+    ranks = np.cumsum(np.diff(knots, axis=0, prepend=knots[:1]) > 0, axis=0)  # Equal knots share a rank.
+    for _ in range(_MAX_WINDOW_COUNT):
+        nearest_ranks = get_rows(ranks, np.abs(knots - solution.prices).argmin(axis=0))
+        radius = max(_WINDOW_VARIABLE_COUNT // (2 * is_selected.sum()), 1)
+        is_inside = np.abs(ranks - nearest_ranks) <= radius
+        ends = knots.min(0, where=is_inside, initial=np.inf), knots.max(0, where=is_inside, initial=-np.inf)
+        box = np.where(is_selected, ends, solution.prices)
+        attempt = _run_solver(problem, np.clip(knots, *box), 0, _SOLVER_OPTIONS[0])
+        solution = _merge_solutions(problem.constraints, solution, attempt, is_selected)
+        if not (is_selected := ~problem.find_optimal_lanes(solution)).any():
+            break
+    return solution
+
+
+def _merge_segments(problem: JointProblem, segment_count: int) -> JointProblem:
+    """Return `problem` with at most `segment_count` segments per lane."""
+    knots = problem.knots
+    slopes = np.vstack([problem.first_slopes, problem.compute_slopes(knots[1:])[-1]])
+    # The slopes of the segments beyond a lane's price bounds are extrapolated, so skip those.
+    first_rows, last_rows = (knots == knots[0]).sum(axis=0) - 1, (knots < knots[-1]).sum(axis=0)
+    rows = np.linspace(first_rows, last_rows, segment_count + 1).round().astype(np.int64)
+    return JointProblem(problem.constraints, get_rows(knots, rows), get_rows(slopes, rows))
 
 
 def _run_solver(
