@@ -129,7 +129,8 @@ def _solve_in_windows(problem: JointProblem) -> Solution:
     knots, is_selected = problem.knots, np.ones(problem.knots.shape[1], np.bool_)
     coarse_problem = _merge_segments(problem, max(_WINDOW_VARIABLE_COUNT // len(is_selected), 1))
     solution = _run_solver(coarse_problem, coarse_problem.knots, 0, _SOLVER_OPTIONS[0])
-    ranks = np.cumsum(np.diff(knots, axis=0, prepend=knots[:1]) > 0, axis=0)  # Equal knots share a rank.
+    # Equal knots share a rank.
+    ranks = np.cumsum(np.diff(knots, axis=0, prepend=knots[:1]) > 0, axis=0).astype(np.float64)
     for _ in range(_MAX_WINDOW_COUNT):
         nearest_ranks = get_rows(ranks, np.abs(knots - solution.prices).argmin(axis=0))
         radius = max(_WINDOW_VARIABLE_COUNT // (2 * is_selected.sum()), 1)
