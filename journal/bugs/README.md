@@ -67,6 +67,7 @@
 | [dashboard-history-of-old-session](dashboard-history-of-old-session.md) | An old session showed the history of other periods |
 | [dashboard-misreports-submission](dashboard-misreports-submission.md) | The dashboard confirmed a withdrawn or unsent file, or hid a rejection |
 | [dashboard-outdated-outcomes](dashboard-outdated-outcomes.md) | The dashboard misstated what had become of a request |
+| [dashboard-roles-and-labels](dashboard-roles-and-labels.md) | The dashboard offered what a token cannot use, and kept a finished withdrawal's button |
 | [dashboard-withdrawal-retry](dashboard-withdrawal-retry.md) | An unconfirmed withdrawal could not be retried in the dashboard |
 | [deadline-passes-before-refusal](deadline-passes-before-refusal.md) | A lost session was not announced again if its deadline passed before the refusal |
 | [decision-before-announcement](decision-before-announcement.md) | A member with an empty disk accepted a second input to a period |
@@ -203,6 +204,7 @@
 | [lost-sqlite-lock](lost-sqlite-lock.md) | A backup deleted the live write-ahead log |
 | [low-turnout-freezes-history](low-turnout-freezes-history.md) | Sessions with a quarter to half of the members never updated the history |
 | [malformed-document-memory](malformed-document-memory.md) | A malformed announcement took 30 times its size in memory |
+| [many-profit-sessions](many-profit-sessions.md) | Over 64 profit sessions overflowed two tables |
 | [margin-after-fall](margin-after-fall.md) | `margin` missed high outliers after a fall of the market |
 | [margin-after-volume-fall](margin-after-volume-fall.md) | The margin of a weighted price shrank after volumes fell |
 | [margin-misses-cancelled-minority](margin-misses-cancelled-minority.md) | A first margin missed a minority that cancels |
@@ -210,6 +212,7 @@
 | [margin-of-a-limited-heavy-carrier](margin-of-a-limited-heavy-carrier.md) | A weighted price's margin missed a distant carrier with a few times the volume |
 | [margin-of-split-first-means](margin-of-split-first-means.md) | The margin of a first mean missed split markets |
 | [margin-omits-noise-bias](margin-omits-noise-bias.md) | `margin` omitted the bias of cut noise |
+| [margins-count-abstaining-holders](margins-count-abstaining-holders.md) | `alliance status` and `doctor` reported a write quorum that an open session lacked |
 | [membership-check-timeout](membership-check-timeout.md) | A timeout made a member with a replaced key look new |
 | [migrated-member-awaited-again](migrated-member-awaited-again.md) | A session waited 10 minutes for a member that had migrated |
 | [min-period-after-amendment](min-period-after-amendment.md) | A new `min_period_hours` ignored earlier contributions |
@@ -232,6 +235,7 @@
 | [obsolete-solves](obsolete-solves.md) | Solves of finished sessions delayed later prices |
 | [offer-amplification](offer-amplification.md) | A late holder fetched each missing share six times |
 | [old-contribution-reports](old-contribution-reports.md) | Old contribution reports answered 503 for good |
+| [old-disk-without-state-loss](old-disk-without-state-loss.md) | An old disk that only the wide or substitute witnesses exposed showed no `state_loss` |
 | [old-outcome-bytes](old-outcome-bytes.md) | A stored outcome of 0.3.0 was served with a further byte |
 | [old-session-rejects-resubmission](old-session-rejects-resubmission.md) | After a lost disk, an open session of 0.1.0 rejected the resubmission |
 | [older-legacy-history](older-legacy-history.md) | After a lost disk, an older history of 0.3.0 outranked a newer one |
@@ -314,6 +318,7 @@
 | [replaced-key-undoes-withdrawal](replaced-key-undoes-withdrawal.md) | The standing rule of a member with a replaced key undid its withdrawal |
 | [replaced-organizer-key](replaced-organizer-key.md) | An organizer with a replaced key could not close or cancel its earlier sessions |
 | [replaced-parent-blocks-start](replaced-parent-blocks-start.md) | Nodes did not start with a decision that 0.3.0 had stored |
+| [report-presumes-absence](report-presumes-absence.md) | The participation report called running members absent |
 | [request-hangs-at-restart](request-hangs-at-restart.md) | A request that arrived at a restart got no answer |
 | [request-order-gaps](request-order-gaps.md) | Five gaps in the new order of requests |
 | [resend-during-adoption](resend-during-adoption.md) | A resent announcement opened a second session during an adoption |
@@ -469,4 +474,5 @@
 | [withheld-lane-drops-budget](withheld-lane-drops-budget.md) | One member dropped a budget by getting a lane withheld |
 | [withheld-lane-steers-budget](withheld-lane-steers-budget.md) | One member steers a budget through a lane that cancels (open) |
 | [withheld-prices-after-outage](withheld-prices-after-outage.md) | Prices could be withheld although no solver had failed |
+| [write-to-closed-transport](write-to-closed-transport.md) | A stop logged writes to a closed transport |
 | [wrong-distance](wrong-distance.md) | A rate was multiplied by the wrong distance, or added to an amount |
