@@ -26,6 +26,10 @@ MAX_FAILURE_COUNT = 4096
 STANDING_FAILURE_REASON = "the standing submission has failed; `peermean node status` shows why"
 _REQUEST_FAILURE_REASON = "the latest submission or withdrawal has failed; its response had the cause"
 _EMPTY_INPUT_REASON = "the result has none of this member's costs, because its standing input had no lanes"
+_UNREPLACED_REASON = (
+    "the session was refused for lost disks while this node, its organizer, had lost its own; "
+    "if it was still open, announce it again yourself"
+)
 _PENDING_REASON = "too few members have confirmed the latest submission or withdrawal; keep the node running"
 
 
@@ -78,16 +82,35 @@ class AlertMonitor:
             elif session.status == "done":
                 reason = f"the result omits this member: {session.exclusion_reason}"
                 alerts.append(_create_alert(session, "not_counted", reason))
-            elif not self._has_other_input(session):
-                alerts.append(_create_alert(session, "not_counted", LOST_SESSION_REASON))
+            elif reason := self._describe_lost_session(session):
+                alerts.append(_create_alert(session, "not_counted", reason))
         return alerts
 
-    def _has_other_input(self, session: SessionInfo) -> bool:
-        """Return whether a session of the same topic and period has an input, and is not refused."""
+    def _describe_lost_session(self, session: SessionInfo) -> str | None:
+        """Return None if another session of the topic and period has an input, and is not refused.
+
+        A lost disk fetches old refusals too. It reports one only if it has caught up without a result.
+        """
         name = normalize_session_name(session.topic, session.period)
         rows = self._sessions.find_rows(SessionFilter(normalized_name=name))
-        sessions = (self._sessions.get_session(row.id.hex()) for row in rows)
-        return any(item.has_input and item.status != "refused" for item in sessions)
+        sessions = [self._sessions.get_session(row.id.hex()) for row in rows]
+        if any(item.has_input and item.status != "refused" for item in sessions):
+            return None
+        if self._has_request(session):
+            return LOST_SESSION_REASON
+        is_fetching = any(version.is_fetching_sessions for version in self._engines.versions)
+        if is_fetching or any(item.status == "done" for item in sessions):
+            return None
+        is_unreplaced = session.organizer == self._engines.own_name and sessions[-1].id == session.id
+        return _UNREPLACED_REASON if is_unreplaced else LOST_SESSION_REASON
+
+    def _has_request(self, session: SessionInfo) -> bool:
+        return session.has_input or session.id in self._failure_reasons or self._may_have_lost_input(session)
+
+    def _may_have_missed_input(self, session: SessionInfo) -> bool:
+        with contextlib.suppress(NotFoundError):  # A fetched result has no record.
+            return session.reason == LOST_SESSION_REASON and self._sessions.may_have_missed_input(session.id)
+        return False
 
     def _list_conditions(self, session: SessionInfo) -> Iterator[tuple[AlertKind, str]]:
         if session.status == "delayed" or UNWRITABLE_REASON in (session.reason or ""):
@@ -132,8 +155,7 @@ class AlertMonitor:
         for row in self._sessions.find_finished_rows(max(oldest_seconds, since_seconds)):
             session = self._sessions.get_session(row.id.hex())
             is_uncounted = session.is_counted is False or session.reason == LOST_SESSION_REASON
-            has_request = session.has_input or session.id in self._failure_reasons
-            is_omitted = is_uncounted and (has_request or self._may_have_lost_input(session))
+            is_omitted = is_uncounted and (self._has_request(session) or self._may_have_missed_input(session))
             if is_omitted or self._has_empty_input(session):
                 self._uncounted_sessions[session.id] = session
         self._scanned_until_seconds = now_seconds

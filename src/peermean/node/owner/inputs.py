@@ -225,6 +225,14 @@ class InputService(SessionQueries):
                 counts = version.engine.lifecycle.registry.announcement_counts
                 self._state_loss.record_catch_up(version.roster.version, counts)
 
+    def may_have_missed_input(self, session_id: str) -> bool:
+        """Return whether a lost disk may have had an input to the lost session, whose register is unread."""
+        return (
+            self._may_precede_loss(session_id)
+            and not self.has_owner_request(session_id)
+            and not self.is_lost_input_current(session_id)
+        )
+
     def describe_state_loss(self, standing_topics: Iterable[str]) -> StateLoss | None:
         owners = (version.engine.owner for version in self._engines.versions)
         discarded_sessions = [session_id for owner in owners for session_id in owner.list_discarded_inputs()]
