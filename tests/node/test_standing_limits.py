@@ -85,3 +85,9 @@ def test_first_export_that_is_cut_at_a_line_break_does_not_count(node, row_count
 @parametrize_trigger("cost", "", "500", "a complete export without loads on the first days is equal")
 def test_first_window_with_an_older_load_does_not_count(node, cost):
     assert node.export_data(encode_loads(WEEK[2:]) + f"2026-11-20,SEA-PDX,{cost}\n".encode()) == [None]
+
+
+@parametrize_trigger("row_count", 5, 4, "it equals an export whose last load was deleted")
+def test_export_with_later_days_that_is_cut_within_the_previous_last_rows_does_not_count(node, row_count):
+    node.export_loads(WEEK[:4])
+    assert node.export_loads([*WEEK[:3], WEEK[4], WEEK[3]][:row_count])[-1] in (550, 600)
