@@ -82,8 +82,8 @@ class AlertMonitor:
             elif session.status == "done":
                 reason = f"the result omits this member: {session.exclusion_reason}"
                 alerts.append(_create_alert(session, "not_counted", reason))
-            elif reason := self._describe_lost_session(session):
-                alerts.append(_create_alert(session, "not_counted", reason))
+            elif loss_reason := self._describe_lost_session(session):
+                alerts.append(_create_alert(session, "not_counted", loss_reason))
         return alerts
 
     def _describe_lost_session(self, session: SessionInfo) -> str | None:
