@@ -4,11 +4,13 @@ import contextlib
 import json
 import shutil
 import time
+from functools import partialmethod
 from pathlib import Path
 
 import pytest
 
 from peermean.api.config import load_config
+from peermean.cli.roster_options import load_requests
 from peermean.client import Client
 from peermean.errors import ConflictError
 from peermean.light.rosters import LightRosters
@@ -16,7 +18,7 @@ from tests.alliance.support import create_file, run_alliance
 from tests.alliance.test_live_changes import kill_nodes
 from tests.alliance.test_periods_across_versions import create_node, run_new_nodes
 from tests.cli.support import run_command
-from tests.light.test_light_commands import join_light_member
+from tests.light.test_light_commands import install_latest_roster, join_light_member
 from tests.node.support import TIMEOUT_SECONDS, wait_until
 from tests.open_bugs.clusters import (
     amend_roster,
@@ -133,6 +135,35 @@ def test_light_members_withdraw_and_read_the_result_after_the_alliance_has_tripl
         result = alliance.finish_session(session_id)
         assert sorted(result.excluded) == ["a", "b", "c"]
         assert all(client.wait_for_result(session_id, TIMEOUT_SECONDS) == result for client in clients)
+
+
+@pytest.mark.parametrize("has_founders", [True, False])
+def test_new_light_member_lists_sessions_if_its_gateways_lack_the_earlier_roster(
+    tmp_path, monkeypatch, caplog, has_founders
+):
+    with run_alliance(tmp_path / "cluster", node_count=9) as alliance, contextlib.ExitStack() as resources:
+        run_command("init", "a", "--light", "--directory", tmp_path / "a")
+        nodes, requests = zip(
+            *(create_node(alliance, tmp_path, f"new-{index}") for index in range(9)), strict=True
+        )
+        requests += tuple(load_requests([tmp_path / "a" / "a.request.json"]))
+        roster = alliance.assemble_amendment(added=requests)
+        resources.enter_context(run_new_nodes(roster, nodes, alliance.nodes))
+        session_id = alliance.announce_session("van")
+        for node in nodes:
+            resources.enter_context(node.create_client()).wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        config_file = install_latest_roster(alliance.cluster, tmp_path / "a")
+        new_members = [item for item in roster.members if item.name.startswith("new-")]
+        monkeypatch.setattr(LightRosters, "_list_own_gateways", partialmethod(list_if_listed, new_members))
+        if not has_founders:
+            kill_nodes(alliance.nodes)
+        with Client.from_config(config_file) as client:
+            assert [item.id for item in client.list_sessions()] == [session_id]
+        assert ("may omit sessions of roster version 1" in caplog.text) != has_founders
+
+
+def list_if_listed(rosters, gateways, roster=None):
+    return gateways[:8] if (roster or rosters.latest).find_light_index("a") is not None else []
 
 
 def test_restored_member_reports_no_withdrawn_input_of_a_closed_session(tmp_path):

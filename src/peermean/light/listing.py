@@ -88,18 +88,19 @@ class SessionLister:
         while (version := merged.first_version - 1) and not (
             merged.has_older or query.id_prefix in merged.age_seconds
         ):
+            pages: list[ListedPage] = []
             try:
                 if len(gateways := await rosters.list_earlier_gateways(version)) <= FAULT_BOUND:
                     break
                 pages = await self._poll_group(gateways, query)
-                if len(pages) <= FAULT_BOUND and not (is_optional or query.id_prefix):
-                    _logger.warning(_INCOMPLETE_WARNING, version, len(pages))
-                    break
                 earlier = self._merge_group(gateways, version, pages)
             except UnavailableError:
                 if is_optional or (query.id_prefix and merged.sessions):
                     break
-                raise
+                if query.id_prefix or len(pages) > FAULT_BOUND:
+                    raise
+                _logger.warning(_INCOMPLETE_WARNING, version, len(pages))
+                break
             sessions = [item for item in earlier.sessions if item.id not in merged.age_seconds]
             merged = replace(
                 earlier,

@@ -35,7 +35,7 @@ from peermean.protocol.lineage.succession import starts_chain
 MAX_CACHED_CHAIN_COUNT = 3
 """A session has the version that starts its chain. The cache has the latest of those, and one other."""
 FALLBACK_NODE_COUNT = 16
-"""They are asked for later versions if too few gateways answer, since those may have left."""
+"""They are asked for a version that the gateways do not send, since those may have left or joined later."""
 _START_PREFIX = "light/roster/start/"
 _OTHER_PREFIX = "light/roster/other/"
 _PROOF_TYPE = cast(type[SuccessorProof], SuccessorProof)
@@ -72,9 +72,8 @@ class LightRosters:
             version, gateways = self.latest.version, self._list_own_gateways()
             answer_count = await self._follow_nodes(gateways)
             if answer_count <= FAULT_BOUND and self.latest.version == version:
-                others = [item for item in self.latest.members if item.address and item not in gateways]
                 nodes = [item for item in gateways if item.name in self._gateways.refusing_names]
-                nodes += random.sample(others, min(len(others), FALLBACK_NODE_COUNT))
+                nodes += self._sample_other_nodes(gateways)
                 # They may have changed their keys, and a version carries its own proof.
                 await self._follow_nodes(list(map(remove_key_pin, nodes)))
             if self.latest.version == version:
@@ -109,11 +108,17 @@ class LightRosters:
         if version not in self._rosters and not path.exists():
             verify = partial(_verify_predecessor, await self.load_version(version + 1))
             query = light.RosterQuery(version, has_previous=False)
-            if (roster := await self._gateways.fetch_reply(self.list_gateways(), query, verify)) is None:
+            nodes = self.list_gateways()
+            nodes += self._sample_other_nodes(nodes)
+            if (roster := await self._gateways.fetch_reply(nodes, query, verify)) is None:
                 raise UnavailableError(f"no gateway has sent roster version {version}; retry")
             write_roster_file(self._directory, roster)
             self._rosters[version] = roster
         return self._load_installed_version(version)
+
+    def _sample_other_nodes(self, gateways: list[Member]) -> list[Member]:
+        others = [item for item in self.latest.members if item.address and item not in gateways]
+        return random.sample(others, min(len(others), FALLBACK_NODE_COUNT))
 
     def _load_installed_version(self, version: int) -> Roster:
         if version not in self._rosters:
