@@ -49,6 +49,7 @@ class Node:
         )
         self.sessions.uploads.parse_upload = AsyncMock(return_value=ParsedFile(create_empty_submission(SPEC)))
         self.sessions.standing_notices.list_notices.return_value = {}
+        self.sessions.list_inputs_without_origin.return_value = []
         self.stored_values, self.rule = {}, StandingSubmission(topic="van", file=file)
         self.restart_automation()
 

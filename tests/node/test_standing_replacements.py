@@ -244,3 +244,10 @@ def test_rows_that_release_0_4_0_held_back_count_if_the_rule_is_unchanged(node, 
         file=working_directory / ".." / node.file.name, read_options=options, max_repeats=53
     )
     assert node.export_loads(loads) == expected
+
+
+def test_input_of_an_unknown_origin_has_a_warning(node):
+    node.sessions.accepts_automatic_input = lambda _: False
+    node.sessions.list_inputs_without_origin.return_value = [node.session_id]
+    assert node.export_loads(WEEK) == []
+    assert "does not follow the file" in node.get_warning()

@@ -3,11 +3,13 @@
 import json
 import random
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
 from peermean.errors import ConflictError, UnavailableError
 from peermean.membership.roster import FAULT_BOUND
+from peermean.node.owner.inputs import InputService
 from peermean.protocol.chain import migration_barrier
 from peermean.protocol.chain.migration_barrier import (
     MAX_MIGRATION_SECONDS,
@@ -337,3 +339,23 @@ def test_input_that_missed_the_freeze_is_not_acknowledged_when_it_is_repeated(re
     resume_snapshots()
     assert SLOW_MEMBER not in upgrade.wait_for_counted("exact")
     assert isinstance(call.error, ConflictError)
+
+
+def test_only_an_exact_input_of_the_release_is_listed_as_lacking_its_origin(release):
+    upgrade = Upgrade(release)
+    simulation = upgrade.simulation
+    simulation.run_for(10)
+
+    def list_session_ids(member):
+        engine = simulation.nodes[member].engine
+        topics = {record.topic for record in engine.lifecycle.registry.unfinished.values()}
+        service = SimpleNamespace(_engines=SimpleNamespace(versions=[SimpleNamespace(engine=engine)]))
+        return InputService.list_inputs_without_origin(service, topics)
+
+    assert upgrade.ids["exact"] in list_session_ids(SLOW_MEMBER)
+    assert upgrade.ids["banded"] not in list_session_ids(SLOW_MEMBER)
+    assert upgrade.ids["exact"] not in list_session_ids(WITHDRAWING)
+    simulation.submit(
+        SLOW_MEMBER, upgrade.ids["exact"], create_market("correction").get_submission(SLOW_MEMBER)
+    )
+    assert upgrade.ids["exact"] not in list_session_ids(SLOW_MEMBER)

@@ -69,6 +69,10 @@ MAX_PREDECESSOR_DELAY_SECONDS = 3600
 _DEFAULT_OPTIONS = {"unknown_lanes": "skip", "rounding": "nearest"}
 _SAFE_PERIOD = re.compile(r"\w[\w. -]*")
 _CONFIRMATION_HINT = "as after an incomplete transfer; if it is complete, save it again or submit it yourself"
+_UNKNOWN_ORIGIN_MESSAGE = (
+    "the input does not follow the file, because the release that made it did not record whether it was "
+    "automatic; submit any correction yourself"
+)
 _WINDOW_MESSAGE = (
     "the file may lack the period's first rows, as a rolling export does; export the whole period, "
     "or submit the file yourself if it is complete; if your loads can start after a period's first day, also "
@@ -264,7 +268,10 @@ class StandingSubmitter:
     def list_notices(self) -> dict[str, str]:
         """Describe the inputs that differ from their files."""
         notices = self._sessions.standing_notices.list_notices(self._rules)
-        return {key: f"{get_action_name(key)}: {mark_private(text)}" for key, text in notices.items()}
+        notices = {key: mark_private(text) for key, text in notices.items()}
+        for session_id in self._sessions.list_inputs_without_origin(self._rules) if self._rules else ():
+            notices[session_id] = _UNKNOWN_ORIGIN_MESSAGE
+        return {key: f"{get_action_name(key)}: {text}" for key, text in notices.items()}
 
     def _follows_file(self, session: SessionInfo) -> bool:
         if session.status != "open" or session.topic not in self._rules:

@@ -5,7 +5,7 @@ import contextlib
 import dataclasses
 import math
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from functools import partial
 from typing import NamedTuple
 
@@ -216,6 +216,15 @@ class InputService(SessionQueries):
         """Return the unfinished sessions whose `input_state` is `pending`."""
         return [
             item for version in self._engines.versions for item in version.engine.owner.list_pending_inputs()
+        ]
+
+    def list_inputs_without_origin(self, topics: Container[str]) -> list[str]:
+        """Return the open sessions of `topics` for which `PeriodLocks.lacks_origin` holds."""
+        return [
+            record.session_id.hex()
+            for lifecycle in (version.engine.lifecycle for version in self._engines.versions)
+            for record in lifecycle.registry.unfinished.values()
+            if record.topic in topics and record.is_open and lifecycle.submissions.locks.lacks_origin(record)
         ]
 
     def record_catch_ups(self) -> None:

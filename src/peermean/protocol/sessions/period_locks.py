@@ -197,6 +197,13 @@ class PeriodLocks:
         """Return the session's lock, or one with `revision` 0 if it has none."""
         return read_lock(self._host, get_lock_key(record)) or PeriodLock()
 
+    def lacks_origin(self, record: SessionRecord) -> bool:
+        """Return whether the session's input is from release 0.4.0, which had no `is_automatic`."""
+        stored = self._host.read(get_lock_key(record))
+        if not (record.has_input and stored) or self.get_lock(record).charge is not None:
+            return False
+        return len(msgspec.msgpack.decode(stored)) <= PeriodLock.__struct_fields__.index("is_automatic")
+
     def has_repeat_consent(self, record: SessionRecord) -> bool:
         """Return whether any submission to the topic and period of `record` was made with `allow_repeat`."""
         locks = (read_lock(self._host, key) for key in self._host.list_keys(_get_period_prefix(record)))
