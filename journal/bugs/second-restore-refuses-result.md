@@ -11,15 +11,20 @@ A model that tested the fixes of restores found this on 9 node processes (WE2), 
 **Rejected.** A resumption slot that differs for each restore would keep the two histories apart, but restored members share no value that is new. Treating a fetched confirmation as a further loss cannot tell it from the one that a slow member has signed.
 [The list was rejected before](../forgotten-results.md#options) for its size. As ranges of sequence numbers it has about one entry per unfinished session.
 
-**Tests.** `test_second_restore_of_the_same_backups_keeps_the_recovered_result` in `tests/faults/test_repeated_losses.py`. No model has the rule: it only removes sessions from those that a slot may end.
+**Tests.** `test_second_restore_of_the_same_backups_keeps_the_recovered_result` in `tests/faults/test_repeated_losses.py`. `tests/model/engine/recovered_model.py` has the rule.
 A script with 2 or 3 restores of backups of any age and of empty disks found no second answer and no stall in 28 seeds.
 
 **Costs and limits.**
 
 - Each decision after a gap has those ranges.
-- A recovered session that shares its sequence number with another one has no such protection.
-- Two restores can each leave a session with a forgotten certificate. A cheater that has one can give it to a member without the recovered one.
+- [A reused sequence number](reused-sequence-refuses-result.md) needs the session's ID as well.
+- Two restores can each leave a session with a forgotten certificate. A cheater that has one can give it to a member without the recovered one. `tests/open_bugs/test_repeated_restores.py` shows it in the simulator.
 
-`tests/open_bugs/test_repeated_restores.py` shows the last two in the simulator. With a reused sequence number, eight members refuse the session that the ninth has as `done`.
-Two runs on 9 node processes reused the number after a restore from file copies, and kept the result.
-Listing the finished forks by ID in the confirmation would cover that test, but not a fork that is consumed before the gap or announced after the confirmation. It was not built.
+**Attempts at that cheater.** Both were tried in the model, and neither was built.
+
+| Rule | Result |
+|---|---|
+| One peer suffices only while `F + 1` neighbors report that they lack the outcome | It covers the expected failure, whose member is the only one without it. After a second restore nearly all lack it, and the model has two answers in 8 steps |
+| The confirmation has a digest of each recovered outcome | Safe in the model. But members that already differ in one outcome, as after a restore of file copies, never confirm the gap, so every earlier session stays `delayed`. Each member would also read every outcome since the backups, and each later decision would have one entry for each |
+
+A recovered sequence number also covers a forgotten session that first appears after the confirmation. The model shows that a cheater can supply that one's result in the same way.

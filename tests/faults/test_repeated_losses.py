@@ -5,13 +5,17 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import astuple
 
+from peermean.protocol.chain.chain import Chain
 from peermean.protocol.chain.checkpoint import Checkpoint, SequenceRange
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON
+from peermean.protocol.chain.slot_skips import SlotSkips
+from peermean.protocol.engine.chain_link import ChainLink
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from tests.protocol.amendments.support import Network
 from tests.protocol.amendments.test_joint_restores import (
     collect_answers,
     create_backups,
+    restart_if_superseded,
     restore_backups,
     run_session,
     stop_and_restore,
@@ -64,6 +68,56 @@ def test_second_restore_of_the_same_backups_keeps_the_recovered_result(is_in_bac
             wait_until_recovered(network)
         assert collect_answers(network, session_id, MEMBERS) == DONE
         assert collect_answers(network, lost_id, MEMBERS) == {("refused", LOST_SESSION_REASON)}
+    run_session(network, "later")
+
+
+def recover_result(network, session_id):
+    network.run_for(30)
+    network.restart(INTACT_MEMBER)
+    for _ in range(18):
+        network.run_for(5)
+        for member in MEMBERS:
+            restart_if_superseded(network, member)
+    return collect_answers(network, session_id, MEMBERS)
+
+
+def restore_and_reuse_sequence(network, backups):
+    """Return the ID of a session that the organizer announces before it has the skip certificate."""
+    with (
+        patch.object(SlotSkips, "_handle_new_signatures", return_value=None),
+        patch.object(Chain, "is_recovering", new=False),
+    ):
+        restore_backups(network, backups)
+        session_id = network.announce_session("reused")
+    for member in OTHER_MEMBERS:
+        network.restart(member)
+    return session_id
+
+
+@pytest.mark.parametrize("reusing_restore_index", [0, 1])
+def test_second_restore_keeps_a_recovered_result_whose_sequence_number_was_reused(
+    monkeypatch, reusing_restore_index
+):
+    """The organizer's backup precedes the session. Only the first restore precedes the confirmation."""
+    if reusing_restore_index:  # A repeated announcement would seal the chain, which then takes no other.
+        monkeypatch.setattr(ChainLink, "_may_repeat", lambda *_: False)
+    network = Network(len(MEMBERS))
+    network.submit_inputs(network.announce_session("lost"))
+    backups = create_backups(network, OTHER_MEMBERS)
+    network.submit_inputs(session_id := network.announce_session("finished"))
+    network.finish_session(session_id)
+    for restore_index in range(2):
+        if restore_index == reusing_restore_index:
+            reusing_id = restore_and_reuse_sequence(network, backups)
+        else:
+            restore_backups(network, backups)
+        assert recover_result(network, session_id) == DONE
+    assert bytes.fromhex(session_id) in network.get_member(0).engines[0].lifecycle.registry.forked_ids
+    if reusing_restore_index:
+        network.submit_inputs(reusing_id)
+        network.finish_session(reusing_id)
+    expected_answers = DONE if reusing_restore_index else {("refused", LOST_SESSION_REASON)}
+    assert collect_answers(network, reusing_id, MEMBERS) == expected_answers
     run_session(network, "later")
 
 

@@ -3,8 +3,6 @@
 from functools import partial
 from unittest.mock import patch
 
-from peermean.protocol.chain.chain import Chain
-from peermean.protocol.chain.slot_skips import SlotSkips
 from peermean.protocol.core.frames import OutcomeReply
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from tests.faults.test_forgotten_results import (
@@ -13,27 +11,16 @@ from tests.faults.test_forgotten_results import (
     restart_on_disk,
     send_from_cheater,
 )
-from tests.faults.test_repeated_losses import DONE, INTACT_MEMBER, MEMBERS, OTHER_MEMBERS
+from tests.faults.test_repeated_losses import DONE, MEMBERS, OTHER_MEMBERS, recover_result
 from tests.open_bugs.support import parametrize_trigger, require_condition
 from tests.protocol.amendments.support import Network
 from tests.protocol.amendments.test_joint_restores import (
     collect_answers,
     create_backups,
-    restart_if_superseded,
     restore_backups,
 )
 
 CHEATER = 7
-
-
-def recover_result(network, session_id):
-    network.run_for(30)
-    network.restart(INTACT_MEMBER)
-    for _ in range(18):
-        network.run_for(5)
-        for member in MEMBERS:
-            restart_if_superseded(network, member)
-    return collect_answers(network, session_id, MEMBERS)
 
 
 @parametrize_trigger("is_cancelled_first", False, True, "one peer can supply a recovered session's outcome")
@@ -63,25 +50,3 @@ def test_cheater_gives_no_member_the_outcome_from_before_the_first_restore(is_ca
         send_from_cheater(network, OutcomeReply(bytes.fromhex(session_id), outcome), CHEATER)
     network.run_for(60)
     assert collect_answers(network, session_id, set(MEMBERS) - {CHEATER}) == DONE
-
-
-@parametrize_trigger("is_sequence_reused", False, True, "a confirmation lists sequence numbers, not sessions")
-def test_second_restore_keeps_a_recovered_result_whose_sequence_number_was_reused(is_sequence_reused):
-    """The organizer's backup precedes the session. It announces before it has the skip certificate."""
-    network = Network(len(MEMBERS))
-    network.submit_inputs(network.announce_session("lost"))
-    backups = create_backups(network, OTHER_MEMBERS)
-    network.submit_inputs(session_id := network.announce_session("finished"))
-    network.finish_session(session_id)
-    with (
-        patch.object(SlotSkips, "_handle_new_signatures", return_value=None),
-        patch.object(Chain, "is_recovering", new=False),
-    ):
-        restore_backups(network, backups)
-        if is_sequence_reused:
-            network.announce_session("reused")
-    for member in OTHER_MEMBERS:
-        network.restart(member)
-    require_condition(recover_result(network, session_id) == DONE, "the result is not recovered")
-    restore_backups(network, backups)
-    assert recover_result(network, session_id) == DONE

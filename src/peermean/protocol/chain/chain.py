@@ -106,6 +106,7 @@ class Chain:
             deadlines,
             lineage=services.lineage,
             has_skipped_decision=self._has_skipped_decision,
+            has_skipped_outcome=self._has_skipped_outcome,
         )
         self.eligibility = self._create_eligibility(0, Checkpoint())
         self._finish_round_trips: dict[int, float] = {}
@@ -271,15 +272,9 @@ class Chain:
             if is_counted[self._services.own_index]:
                 self._submissions.locks.restore_lock(record)
 
-    def is_recovered(self, session_id: bytes) -> bool:
-        """Return whether a confirmation shows that a skipped slot has ended the unfinished session."""
-        gap, record = self.succession.gap, self._registry.unfinished.get(session_id)
-        return (
-            gap is not None
-            and record is not None
-            and gap.is_recovered(record.organizer, record.sequence)
-            and not self._registry.list_other_forks(record)
-        )
+    def is_recovered(self, record: SessionRecord) -> bool:
+        """Return whether a confirmation shows that the unfinished session's outcome is of a skipped slot."""
+        return self._may_have_outcome(record.session_id) and not self.eligibility.is_sequence_consumed(record)
 
     def has_skipped_version(self, roster: Roster) -> bool:
         """Return whether a slot before the gap has decided `roster`, which lost disks may then have run."""
@@ -457,8 +452,25 @@ class Chain:
 
     def _has_skipped_decision(self, session_id: bytes) -> bool:
         return self.succession.gap is not None and (
-            self.find_slot(session_id) is not None or self.is_recovered(session_id)
+            self.find_slot(session_id) is not None or self._may_have_outcome(session_id)
         )
+
+    def _may_have_outcome(self, session_id: bytes) -> bool:
+        """Return whether the latest confirmation may list the unfinished session as finished.
+
+        A recovered sequence number stands for each of its sessions, until one has a skipped slot's outcome.
+        """
+        gap, record = self.succession.gap, self._registry.unfinished.get(session_id)
+        if gap is None or record is None:
+            return False
+        return session_id in gap.finished_fork_ids or (
+            gap.is_recovered(record.organizer, record.sequence)
+            and not any(map(self._has_skipped_outcome, self._registry.list_other_forks(record)))
+        )
+
+    def _has_skipped_outcome(self, record: SessionRecord) -> bool:
+        gap = self.succession.gap
+        return gap is not None and record.slot_number is not None and gap.is_skipped(record.slot_number)
 
     def _skip_slots(self) -> None:
         lock, version = self.head.agreement.consensus.voter.lock, self._services.roster.version

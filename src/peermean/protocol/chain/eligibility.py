@@ -27,8 +27,13 @@ class Eligibility:
         checkpoint: Checkpoint,
         lineage: Lineage | None = None,
         has_skipped_decision: Callable[[bytes], bool] = lambda session_id: False,
+        has_skipped_outcome: Callable[[SessionRecord], bool] = lambda record: False,
     ) -> None:
-        """`has_skipped_decision` returns whether a slot that `checkpoint` omits has consumed a session."""
+        """`has_skipped_decision` returns whether a slot that `checkpoint` omits has consumed a session.
+
+        `has_skipped_outcome` returns whether a record's stored outcome is of such a slot.
+        """
+        self._has_skipped_outcome = has_skipped_outcome
         self._has_skipped_decision = has_skipped_decision
         self.checkpoint = checkpoint
         self.slot_number = slot_number
@@ -42,9 +47,10 @@ class Eligibility:
         return record.is_half_opened or self.may_be_in_checkpoint(record)
 
     def may_be_in_checkpoint(self, record: SessionRecord) -> bool:
+        return self._has_skipped_decision(record.session_id) or self.is_sequence_consumed(record)
+
+    def is_sequence_consumed(self, record: SessionRecord) -> bool:
         """A consumed sequence number stands for `record`, unless an outcome shows whom else it stands for."""
-        if self._has_skipped_decision(record.session_id):  # Also after the refusal of its fork.
-            return True
         if not self.checkpoint.has_sequence(record):
             return False
         forks = self.checkpoint.consumed_forks
@@ -52,6 +58,7 @@ class Eligibility:
             other.slot_number is not None
             and other.slot_number < self.slot_number
             and other.session_id not in forks
+            and not self._has_skipped_outcome(other)
             for other in self._registry.list_other_forks(record)
         )
 

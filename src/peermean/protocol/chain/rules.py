@@ -236,7 +236,11 @@ class SlotRules:
             ranges = self._eligibility.checkpoint.iterate_unconsumed_ranges(
                 self._registry.announcement_counts, self._registry.list_unfinished_sequences()
             )
-            return Agenda(confirmed_ids=confirmed_ids, recovered_ranges=tuple(map(astuple, ranges)))
+            return Agenda(
+                confirmed_ids=confirmed_ids,
+                recovered_ranges=tuple(map(astuple, ranges)),
+                finished_fork_ids=tuple(sorted(self._registry.forked_ids - self._registry.unfinished.keys())),
+            )
         return Agenda(reopens_gap=self._reopening.is_requested)
 
     def _derive_gap_value(self, coordinator: int, agenda: Agenda) -> SlotValue | None:
@@ -254,6 +258,7 @@ class SlotRules:
                 is_confirmed=True,
                 unadmitted_ids=unadmitted_ids,
                 recovered_ranges=agenda.recovered_ranges,
+                finished_fork_ids=agenda.finished_fork_ids,
             )
             if None in (records := list(map(self._registry.get_record, admissions))):
                 return None
@@ -261,6 +266,7 @@ class SlotRules:
                 item.session_id: admissions[item.session_id]
                 for item in filter(None, records)
                 if not gap.is_recovered(item.organizer, item.sequence)
+                and item.session_id not in gap.finished_fork_ids
             }
         return SlotValue(
             succession=replace(self.amendments.state, gap=gap),

@@ -75,6 +75,8 @@ class Agenda(msgspec.Struct, array_like=True, frozen=True):
     """Whether a new round of confirmations begins. The agenda then has no other item."""
     recovered_ranges: tuple[tuple[int, int, int], ...] = ()
     """With `confirmed_ids`; see `Gap.recovered_ranges`."""
+    finished_fork_ids: tuple[bytes, ...] = ()
+    """With `confirmed_ids`; see `Gap.finished_fork_ids`."""
 
     @property
     def session_ids(self) -> list[bytes]:

@@ -252,7 +252,7 @@ class SessionLifecycle:
             store_outcome = partial(self._store_fetched_outcome, verified)
             if verified.outcome is None or is_frozen_outcome(frame.outcome):
                 is_final = self.outcome_poll.accept_earlier_outcome(peer, record)
-            elif not (is_final := self.chain.is_recovered(record.session_id)):
+            elif not (is_final := self.chain.is_recovered(record)):
                 is_final = self.chain.reopening.accept_outcome(peer, verified.outcome, store_outcome)
             if is_final:
                 store_outcome()

@@ -54,6 +54,8 @@ class Gap(msgspec.Struct, array_like=True, frozen=True):
     """
     earlier_slot_ranges: tuple[tuple[int, int], ...] = ()
     """The `first_skipped_number` and `slot_number` of each earlier, confirmed gap of the chain."""
+    finished_fork_ids: tuple[bytes, ...] = ()
+    """The sessions that had an outcome and shared a sequence number, at the chain's latest confirmation."""
 
     def is_skipped(self, slot_number: int) -> bool:
         """Return whether this gap or an earlier one has skipped that slot."""
@@ -117,9 +119,14 @@ def starts_chain(roster: Roster) -> bool:
     return not decision or _is_sealed(decision.value)
 
 
+def decode_succession(value: bytes) -> Succession:
+    """`value` is that of a roster version's decision."""
+    return decode_peer_data(value, _prefix_decoder, "roster decision").succession
+
+
 @lru_cache(maxsize=4096)
 def _is_sealed(value: bytes) -> bool:
-    return decode_peer_data(value, _prefix_decoder, "roster decision").succession.seal is not None
+    return decode_succession(value).seal is not None
 
 
 def _describe_engine_inputs(roster: Roster) -> object:
