@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from peermean.storage.backup import back_up_store
 from tests.alliance.support import run_alliance
 from tests.alliance.test_live_changes import kill_nodes
@@ -9,7 +11,7 @@ from tests.alliance.test_periods_across_versions import create_node, run_new_nod
 from tests.node.support import wait_until
 
 
-def fetch_forgotten_result(tmp_path, is_refusal_reachable):
+def fetch_forgotten_result(tmp_path, is_refusal_reachable, is_sealed_first=False):
     """Return the sessions that a replaced key fetches. One neighbor has the result, and 7 the refusal."""
     with run_alliance(tmp_path, node_count=9) as alliance:
         *others, previous = alliance.nodes
@@ -18,6 +20,8 @@ def fetch_forgotten_result(tmp_path, is_refusal_reachable):
             back_up_store(Path(node.state_directory), tmp_path / f"{index}.db")
         alliance.finish_session(session_id, 1)
         back_up_store(Path(others[1].state_directory), tmp_path / "result.db")
+        if is_sealed_first:
+            alliance.install_version(alliance.assemble_amendment("share_earlier_results=true"))
         for index in range(len(alliance.nodes)):
             alliance.replace_state(index, tmp_path / f"{index}.db")
         alliance.start_nodes()
@@ -43,5 +47,6 @@ def fetch_forgotten_result(tmp_path, is_refusal_reachable):
             return wait_until(fetch_listed_results).sessions
 
 
-def test_result_that_one_neighbor_has_kept_is_not_fetched(tmp_path):
-    assert fetch_forgotten_result(tmp_path, is_refusal_reachable=True) == []
+@pytest.mark.parametrize("is_refusal_reachable", [True, False])
+def test_result_that_one_neighbor_has_kept_is_not_fetched(tmp_path, is_refusal_reachable):
+    assert fetch_forgotten_result(tmp_path, is_refusal_reachable) == []

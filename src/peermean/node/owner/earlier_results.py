@@ -3,7 +3,9 @@
 No neighbor is trusted. Each roster is pinned by its successor's `previous_id` and authorized by its
 predecessor, and each outcome is verified against its roster. The lists of all neighbors are merged, so one
 honest neighbor with a result suffices. After a joint restore, a cheater can have the result of a session that
-the others have refused. So a result that at most F neighbors list is omitted if another one has the refusal.
+the others have refused. So a result needs F + 1 neighbors if the seal of its chain shows that its slot was
+skipped. The seal can precede the restore, so a result that at most F neighbors list is also omitted if
+another one has the refusal.
 
 The prices of a profit session derive from all its later passes, refused ones included. A member that the
 first pass has counted gets those whatever the policy, as it would if it had only been absent.
@@ -11,10 +13,11 @@ first pass has counted gets those whatever the policy, as it would if it had onl
 
 import asyncio
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from functools import partial
+from itertools import count
 from typing import Annotated
 
 import msgspec
@@ -35,7 +38,9 @@ from peermean.node.runtime.peer_requests import (
     download_outcome,
 )
 from peermean.protocol.core.frames import encode
-from peermean.protocol.sessions.outcome import VerifiedOutcome, read_announcement, verify_outcome
+from peermean.protocol.core.slots import find_slot_number
+from peermean.protocol.lineage.succession import Gap, decode_succession, starts_chain
+from peermean.protocol.sessions.outcome import Outcome, VerifiedOutcome, read_announcement, verify_outcome
 from peermean.statistics.profit.search import PASS_TOPIC_MARK
 from peermean.statistics.spec import decode_encoded_spec
 from peermean.storage.session_table import SessionFilter, SessionRow
@@ -234,12 +239,16 @@ class EarlierResultExchange:
         self, roster: Roster, session_id: str, finish_times: dict[str, float], neighbors: list[str]
     ) -> bool:
         """Skip a neighbor whose failures add up to a timeout, which bounds the cost of a false list."""
-        wasted_seconds = self._wasted_seconds
+        wasted_seconds, source_counts = self._wasted_seconds, Counter[bytes]()
         for name in sorted(finish_times, key=lambda name: (wasted_seconds[name], name)):
             if wasted_seconds[name] >= REQUEST_TIMEOUT_SECONDS or name in self._unresponsive_names:
                 continue
             started_at_seconds = time.monotonic()
             if verified := await self._fetch_outcome(roster, name, session_id):
+                if verified.outcome and self._may_be_forgotten(roster, verified.outcome):
+                    source_counts[digest := verified.outcome.progress.compute_digest()] += 1
+                    if source_counts[digest] <= FAULT_BOUND:
+                        continue
                 other_names = [item for item in neighbors if item not in finish_times]
                 if len(finish_times) <= FAULT_BOUND and await self._is_disputed(
                     roster, verified, other_names
@@ -250,6 +259,22 @@ class EarlierResultExchange:
                     return True
             wasted_seconds[name] += time.monotonic() - started_at_seconds
         return False
+
+    def _may_be_forgotten(self, roster: Roster, outcome: Outcome) -> bool:
+        """Return whether the chain had skipped the outcome's slot by its seal, and had not recovered it."""
+        gap, announcement = self._find_sealed_gap(roster), outcome.announcement
+        slot_number = find_slot_number(roster, outcome.certificate.consensus_id)
+        if gap is None or slot_number is None or not gap.is_skipped(slot_number):
+            return False
+        return not gap.is_recovered(announcement.organizer, announcement.sequence)
+
+    def _find_sealed_gap(self, roster: Roster) -> Gap | None:
+        """Return the gap in the decision that has sealed the chain of `roster`. A file has no decision."""
+        with suppress(NotFoundError):
+            successors = map(self.get_roster, count(roster.version + 1))
+            if decision := next(filter(starts_chain, successors)).document.decision:
+                return decode_succession(decision.value).gap
+        return None
 
     async def _is_disputed(self, roster: Roster, verified: VerifiedOutcome, names: list[str]) -> bool:
         """Return whether one of `names` has a certified outcome of that session with another `refusal`."""
