@@ -40,7 +40,7 @@ They were compared by argument. Only the last was built.
 
 ## Checks
 
-`tests/model/engine/reopening_model.py` was written first. It has 3 honest members with any number of rounds, restarts and lost disks, in 654 states. Each of its 6 rules has a counterexample.
+`tests/model/engine/reopening_model.py` was written first. It has 3 honest members with any number of rounds, restarts, lost disks and unmarked copies, in 22,188 states. Each of its 9 rules has a counterexample. `recovered_model.py` covers the restores after a confirmation.
 `tests/faults/test_forgotten_results.py` has the empty disk, a result before and after the gap's confirmation, a late outcome and decision, and false requests.
 
 A second reading found a run that the model lacks. An empty disk needs decisions to catch up, and a forgotten cancellation needs only its replayed certificate to end a session. Such a slot's own certificate therefore does not count.
@@ -53,5 +53,7 @@ On 9 node processes, an intact node started 15 s after the 8 restored ones were 
 - A replaced disk that has heard from under 5 neighbors downloads each outcome from 3.
 - A cheater can void the confirmations every 10 s without being named. That matters only if the members are never all up together.
   A second reader (model-made) judged it no worse for safety, and slightly worse for progress: the cheater could always withhold its signature, but was then named and expelled. Now the honest members that are off are named instead.
-- A light member [needs 3 gateways](bugs/light-forgotten-result.md). `session fetch-earlier` [asks for a refusal](bugs/fetched-forgotten-result.md). An unmarked copy of a disk from before the gap [can still be shown a whole forgotten slot](bugs/file-copy-takes-forgotten-result.md).
+  `tests/open_bugs/test_forgotten_results.py` shows it. Two fixes were rejected by argument. Doubling each round's minimum duration lets a cheater delay a late node's result for as long as it has cheated, and each restart begins that wait again.
+  A request cannot be limited to one per result, because a restart or an expulsion can make an honest member need another round for the same one.
+- A light member [needs 3 gateways](bugs/light-forgotten-result.md). `session fetch-earlier` [asks for a refusal](bugs/fetched-forgotten-result.md). An unmarked copy of a disk from before the gap [awaits its check](bugs/file-copy-takes-forgotten-result.md).
 - A member that loses its disk again can forget a result that only it had.

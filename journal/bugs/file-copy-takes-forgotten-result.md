@@ -6,4 +6,11 @@
 - **Fix.** Every process needs 3 neighbors until its disk has passed the check, or it has caught up with 5 neighbors.
 - **Test.** `test_member_on_a_file_copy_from_before_the_gap_gets_the_answer_of_the_others` in `tests/faults/test_forgotten_results.py`.
 - **Cost.** A restarted node that reaches only 1 or 2 neighbors fetches no outcome until a third returns.
-- **Open.** Before its check, such a copy still ends a session by a replayed slot and its certificate. Closing that would make every restarted node's own result runs wait for 5 neighbors. It was not tried.
+
+## A replayed slot
+
+- **Symptom.** Before its check, such a copy still ended a session by a replayed decision and its certificate.
+- **Fix.** A decision that a process gets before its check ends no session until that check has ended, or 5 neighbors have reported. If a gap has skipped its slot, the check must show an intact disk. A late intact node thus still finishes its own slot.
+- **Tests.** `test_file_copy_does_not_finish_a_forgotten_slot_with_its_replayed_certificate` fails without the fix. `tests/model/engine/reopening_model.py` now has unmarked copies and own runs, in 22,188 states, and a counterexample for each of the 3 added rules.
+- **Cost.** A restarted node's own result run waits for its check or for 5 neighbors, and then for the next round. With 3 or 4 neighbors it fetches the outcome instead, and with fewer it waits.
+- **Open.** [A member with at most 2 remaining neighbors](suspended-neighbors-withhold-result.md) is exempt.

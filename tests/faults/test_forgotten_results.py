@@ -164,6 +164,10 @@ def test_empty_disk_does_not_finish_a_forgotten_slot_with_its_replayed_certifica
     assert replay_forgotten_cancellation(is_file_copy=False) == {("refused", LOST_SESSION_REASON)}
 
 
+def test_file_copy_does_not_finish_a_forgotten_slot_with_its_replayed_certificate():
+    assert replay_forgotten_cancellation(is_file_copy=True) == {("refused", LOST_SESSION_REASON)}
+
+
 def test_false_requests_for_new_rounds_leave_slots_for_an_amendment():
     network, _, _ = forget_result(HONEST_MEMBERS)
     wait_until_recovered(network)

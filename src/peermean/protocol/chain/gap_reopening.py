@@ -11,9 +11,11 @@ The chain therefore divides the confirmations into rounds (journal/forgotten-res
    or the gap's confirmation first. A request needs no evidence, because a cheater can also refuse to confirm.
 4. A replaced disk may have signed, and forgotten the gap. So it follows rule 2 until it has caught up,
    as does any disk before its check, unless under F + 1 neighbors are in the latest roster version.
-   A decision that it has fetched until then may be a skipped one, which ends no session by itself.
+   A decision that it has got until then may be a skipped one, which ends no session by itself,
+   unless the check shows that the disk is intact.
 5. A confirmation lists the sessions that had an outcome by then. The chain never ends those, and one peer can
    supply the outcome. A second restore of the same backups can fetch that confirmation without the outcomes.
+   It lists them by sequence number, and by ID if an organizer has reused that number.
 """
 
 import math
@@ -63,10 +65,10 @@ class GapReopening(Component):
         """The engine replaces it, so that the neighbors offer their evidence again."""
         self._on_request = on_request
         self._gap: Gap | None = None
-        self._has_caught_up = self._was_disk_confirmed = False
+        self._has_caught_up = self._was_disk_confirmed = self._was_disk_replaced = False
         self._round_started_at_seconds = self._request_at_seconds = math.inf
         self._unchecked_slot_numbers: set[int] = set()
-        """Those whose decision this process has got before it had caught up."""
+        """Those whose decision this process has got before it had caught up, or had checked its disk."""
         self._catch_up_jobs: list[Callback] = []
         self._deferred_jobs: dict[bytes, Callback] = {}
         """Per session, the adoption of the evidence that awaits the next round."""
@@ -112,18 +114,21 @@ class GapReopening(Component):
         return self.is_accepting
 
     def record_decision(self, slot_number: int) -> None:
-        if not self.check_disk():
+        if not (self.check_disk() and self._is_disk_confirmed()):
             self._unchecked_slot_numbers.add(slot_number)
 
     def accept_certificate(self, certificate: ResultCertificate, retry: Callback) -> bool:
-        """Return whether the certificate of an own result run is final. The catch-up may call `retry`."""
+        """Return whether the certificate of an own result run is final. A later round may call `retry`."""
         slot_number = find_slot_number(self.services.roster, certificate.consensus_id)
         if slot_number is None or slot_number not in self._unchecked_slot_numbers:
             return True
-        if not self.check_disk():
-            self._catch_up_jobs.append(retry)
-            return False
-        return not (self._gap and self._gap.is_skipped(slot_number))
+        if self.check_disk() and self._is_disk_confirmed():
+            if not (self._gap and self._gap.is_skipped(slot_number)):
+                return True
+            if self._was_disk_replaced or self.services.rollback_detector.is_ready:
+                return not self._was_disk_replaced
+        self._catch_up_jobs.append(retry)
+        return False
 
     def remove_session(self, session_id: bytes) -> None:
         self._deferred_jobs.pop(session_id, None)
@@ -131,6 +136,8 @@ class GapReopening(Component):
 
     def check_disk(self) -> bool:
         """Return whether this disk was not replaced, or has had its neighbors' decisions since."""
+        detector = self.services.rollback_detector
+        self._was_disk_replaced |= detector.is_disk_replaced or detector.loss_cause is not None
         self._has_caught_up = self._has_caught_up or self.has_all_decisions()
         was_confirmed, self._was_disk_confirmed = self._was_disk_confirmed, self._is_disk_confirmed()
         if self._outcome_digests and self._was_disk_confirmed and not was_confirmed:
@@ -138,8 +145,10 @@ class GapReopening(Component):
         return self._is_disk_current()
 
     def handle_round(self) -> None:
-        while self.check_disk() and self._catch_up_jobs:
-            self._catch_up_jobs.pop()()
+        if self.check_disk() and self._is_disk_confirmed():
+            jobs, self._catch_up_jobs = self._catch_up_jobs, []
+            for job in jobs:
+                job()
         if self._deferred_jobs and self.services.host.get_monotonic_seconds() >= self._request_at_seconds:
             self._request_round()
         if self.is_requested and (slot_number := _get_round_slot_number(self._gap)) is not None:
