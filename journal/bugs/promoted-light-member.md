@@ -8,6 +8,8 @@
   Frames go to a light connection or a link by the kind that their version lists. Before, any light connection took all frames for its name.
 - **Rejected.** A second server name for light members also passed the test. But by the code, 0.5.0 and this release would then report each other's keys as unknown, and not the version mismatch. So only the certificate's subject differs.
 - **Open.** The node itself has no route to those sessions, and a member that becomes light has none at all. Without the old key, a light member needs key generations in its register, and the node a light engine. A former node would need links under a key that has no signed certificate. Neither was built.
-  The node also cannot read a withdrawal from the light directory. It answers 409 for that topic and period until the earlier session ends, even if the member has no input there.
+- **Second fix (WL2).** The node answered 409 for that topic and period until the earlier session ended, even after a withdrawal or without any input. It now asks the holders of its light register, and takes the input if a write quorum has none.
+  That needs the earlier roster, which the members withheld from a former light member without `share_earlier_results`, although its light directory has it.
+  The light directory can submit again afterwards. So the node asks only if the chain checks the period, and then the session that closes first counts the member. Without a write quorum, the 409 remains.
 - **Cost.** A manual step, which puts the full member's key into a second directory. A light member's certificate has a new subject, as part of protocol 6.
 - **Tests.** `tests/alliance/test_promoted_members.py`, on node processes. `tests/open_bugs/test_roster_changes.py` has both open cases.

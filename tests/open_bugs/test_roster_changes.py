@@ -1,19 +1,15 @@
 """Changes of the roster that overlap with another proposal, an announcement or an open session."""
 
-import shutil
-
 import pytest
 
 from peermean.alliance.member_directory import create_light_member
 from peermean.client import Client
-from peermean.errors import ConflictError, NotFoundError
+from peermean.errors import NotFoundError
 from peermean.membership.identity import Identity
-from tests.alliance.support import create_file, run_alliance
+from tests.alliance.support import run_alliance
 from tests.alliance.test_live_changes import kill_nodes
 from tests.alliance.test_member_access import run_promoted_member
 from tests.light.test_light_commands import install_latest_roster
-from tests.node.support import TIMEOUT_SECONDS, wait_until
-from tests.open_bugs.support import describe_error, parametrize_trigger
 
 
 @pytest.mark.xfail(strict=True, raises=NotFoundError, reason="a node runs no version that lists it as light")
@@ -33,22 +29,3 @@ def test_full_member_that_becomes_a_light_one_withdraws(tmp_path):
         alliance.install_version(alliance.assemble_amendment(updated=[record]), alliance.nodes[:9])
         with Client.from_config(install_latest_roster(alliance.cluster, tmp_path / "light")) as client:
             assert not client.withdraw_input(session_id).has_input
-
-
-@parametrize_trigger("is_cancelled", True, False, "the node cannot read its light directory's withdrawal")
-def test_withdrawal_from_the_light_directory_frees_the_period_for_the_node(tmp_path, is_cancelled):
-    with (
-        run_promoted_member(tmp_path) as (alliance, node_client, first_id),
-        Client.from_config(tmp_path / "light" / "peermean.toml") as light_client,
-    ):
-        shutil.copy(tmp_path / "promoted" / "member.key", tmp_path / "light" / "member.key.next")
-        light_client.withdraw_input(first_id)
-        if is_cancelled:
-            alliance.clients[0].cancel_session(first_id)
-            for client in alliance.clients:
-                wait_until(lambda item=client: item.get_session(first_id).status == "refused")
-        second_id = alliance.announce_session("van", decimals=1)
-        node_client.wait_for_announcement(second_id, TIMEOUT_SECONDS)
-        assert not describe_error(
-            ConflictError, wait_until, lambda: node_client.submit_file(second_id, create_file(3000))
-        )

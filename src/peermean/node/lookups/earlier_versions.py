@@ -66,15 +66,15 @@ class EarlierVersions:
         }
         return {version: set(self._filter_members(names)) for version, names in groups.items() if names}
 
-    async def find_roster(self, version: int, source_name: str) -> Roster | None:
-        """Return the installed `version`, or fetch an earlier one. Only `source_name` may have that."""
+    async def find_roster(self, version: int, *source_names: str) -> Roster | None:
+        """Return the installed `version`, or fetch an earlier one. Only `source_names` may have that."""
         rosters = self._engines.installed_rosters
         if version >= rosters[0].version:
             return next((item for item in rosters if item.version == version), None)
         if version not in self._successors:
-            await self._load_versions([source_name])
+            await self._load_versions(source_names)
         successor = self._successors.get(version)
-        return await self._fetch_roster(version, successor, [source_name]) if successor else None
+        return await self._fetch_roster(version, successor, source_names) if successor else None
 
     async def wait_for_first_attempt(self) -> None:
         is_needed = self._engines.is_membership_unchecked or not self.is_complete

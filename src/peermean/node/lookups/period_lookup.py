@@ -33,6 +33,7 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.node.archive.earlier_result_store import EarlierResultStore
 from peermean.node.archive.session_index import SessionIndex
 from peermean.node.lookups.earlier_versions import EarlierVersions
+from peermean.node.lookups.light_registers import LightRegisterPoll
 from peermean.node.lookups.period_evidence import fetch_counted_names, has_successor
 from peermean.node.runtime.engines import EngineGroup, RosterEngine
 from peermean.node.runtime.host import get_key_prefix
@@ -74,6 +75,7 @@ class PeriodLookup:
             key for key in engines.store.list_recent_keys("roster/") if key.endswith(STARTED_KEY)
         }
         self._index = index
+        self._light_registers = LightRegisterPoll(engines)
         self._earlier_results = earlier_results
         self._get_denying_names: Callable[[str], set[str]] = lru_cache(MAX_CACHED_PERIODS)(lambda _: set())
         """Per normalized name, the members that have listed no session. A retry does not ask them again."""
@@ -111,7 +113,9 @@ class PeriodLookup:
         ready_versions = {item.roster.version for item in self._engines.versions if item.is_ready}
         for item in () if counting_ids else sessions:
             if self._may_count_previous_key(item) and not (
-                is_correction or (allow_repeat and version.engine.owner.get_spec(session_id).mode == "exact")
+                is_correction
+                or (allow_repeat and version.engine.owner.get_spec(session_id).mode == "exact")
+                or (is_checked_by_chain and await self._lacks_light_input(item))
             ):
                 raise ConflictError(
                     f"session {item.session_id.hex()} is open for the same topic and period under roster "
@@ -160,6 +164,10 @@ class PeriodLookup:
             ):
                 return engine.owner.get_status(session_id.hex()).input_state == "none"
         return False
+
+    async def _lacks_light_input(self, session: PeriodSession) -> bool:
+        roster = await self.earlier_versions.find_roster(session.roster_version)
+        return await self._light_registers.is_register_empty(roster, session.session_id)
 
     def _may_count_previous_key(self, session: PeriodSession) -> bool:
         """Exempt a session that only the previous key can end, which could as well announce another one."""

@@ -343,7 +343,9 @@ class EarlierResultExchange:
             roster,
             *(item for item in self._list_installed_rosters() if item.version < roster.version),
         ]
-        return any(member.name == name for item in rosters for member in item.members + item.draft.suspended)
+        return any(
+            member.name == name for item in rosters for member in item.all_members + item.draft.suspended
+        )
 
     def _answer_request(
         self, name: str, request: RosterRequest | ResultListRequest | ResultRequest

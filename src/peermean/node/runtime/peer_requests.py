@@ -67,6 +67,12 @@ class StatusRequest(_Message, tag=6, frozen=True):
     """The reply is a `ProbeResponse`."""
 
 
+class EmptyRegisterRequest(_Message, tag=7, frozen=True):
+    """The reply is `1` if the receiver, as a holder, has no input of the sender as a light member."""
+
+    session_id: bytes
+
+
 Request = (
     SubmissionRequest
     | RosterRequest
@@ -75,6 +81,7 @@ Request = (
     | PeriodSessionsRequest
     | EndorsementRequest
     | StatusRequest
+    | EmptyRegisterRequest
 )
 
 

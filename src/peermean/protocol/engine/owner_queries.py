@@ -9,7 +9,7 @@ from peermean.errors import (
 )
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.status import StatusBuilder
-from peermean.protocol.register.versions import NO_VERSION
+from peermean.protocol.register.versions import NO_VERSION, Version
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.outcome import StatisticsListener
 from peermean.protocol.sessions.registry import SessionRecord
@@ -149,11 +149,19 @@ class OwnerQueries:
 
     def holds_input(self, session_id: str, member: int) -> bool:
         """Return whether this member, as a holder, has registered an input of `member`."""
-        record = self._find_record(session_id)
-        home_shard_index = self._roster.shard_assignment.placements[member].home_shard_index
-        holder = self._chain.pipeline.entry.registers.holders.get(home_shard_index)
-        version = holder.find_registered(record.session_id, member) if holder else None
+        version = self._find_registered_version(session_id, member)
         return version is not None and version != NO_VERSION and not version.is_withdrawal
+
+    def has_empty_register(self, session_id: str, member: int) -> bool:
+        """Return whether this member, as a holder that has lost no record, has no input of `member`."""
+        version = self._find_registered_version(session_id, member)
+        return version is not None and (version == NO_VERSION or version.is_withdrawal)
+
+    def _find_registered_version(self, session_id: str, member: int) -> Version | None:
+        record = self._find_record(session_id)
+        home_shard_index = self._roster.placements[member].home_shard_index
+        holder = self._chain.pipeline.entry.registers.holders.get(home_shard_index)
+        return holder.find_registered(record.session_id, member) if holder else None
 
     def _find_record(self, session_id: str) -> SessionRecord:
         try:
