@@ -49,6 +49,7 @@ SETTING_DESCRIPTIONS = {
     "amendments": "this many policy changes each start a new chain, at even intervals during the waves",
     "moves": "per wave, this many nodes restart from their own `node backup` while its sessions are open",
     "sessions": "per burst",
+    "session_kinds": "announce only these, such as 'burst,exact,linked prices'; default: all",
     "wave_seconds": "from one wave's announcements to the next one's",
     "open_seconds": "from a wave's announcements to its close",
     "fault_seconds": "faults start until this long after each close",

@@ -34,6 +34,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     cheating_waves: int = 2
     lanes: int = 2000
     probe_lanes: int = 100
+    session_kinds: tuple[str, ...] = ()
     sessions: int = 40
     wave_seconds: float = 60.0
     open_seconds: float = 20.0

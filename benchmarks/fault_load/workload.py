@@ -81,7 +81,12 @@ def plan_sessions(settings: Settings) -> list[PlannedSession]:
         planner.add_burst(wave)
         planner.add_probes(wave)
     planner.add_shared_lane_probes()
-    return planner.sessions
+    planned_kinds = {session.kind for session in planner.sessions}
+    kinds = set(settings.session_kinds) or planned_kinds
+    if unknown_kinds := sorted(kinds - planned_kinds):
+        raise ValueError(f"session_kinds {unknown_kinds} are not among {sorted(planned_kinds)}")
+    sessions = (session for session in planner.sessions if session.kind in kinds)
+    return [replace(session, number=number) for number, session in enumerate(sessions)]
 
 
 class _SessionPlanner:
