@@ -109,14 +109,21 @@ def plan_faults(settings: Settings, plan: ClusterPlan) -> list[Fault]:
 
 
 def _plan_moves(settings: Settings, plan: ClusterPlan, damaged_members: list[int]) -> list[Fault]:
-    """Move only members that never lose a disk, so that the check excuses no lost input or status."""
+    """Move only members that never lose a disk, so that the check excuses no lost input or status.
+
+    A wave moves no two neighbors, because a node discards its copies if over F are restored with it.
+    """
     generator = random.Random(f"moves {settings.seed}")
     excluded_members = {*plan.strategies, *damaged_members, settings.scheduling_organizer}
-    candidates = sorted(set(range(plan.node_count)) - excluded_members)
     first_share, last_share = MOVE_START_SHARES
     moves = []
     for wave in range(settings.waves):
-        for index, member in enumerate(generator.sample(candidates, settings.moves)):
+        candidates = set(range(plan.node_count)) - excluded_members
+        for index in range(settings.moves):
+            if not candidates:
+                raise ValueError(f"moves is {settings.moves}, but wave {wave} has only {index} movable nodes")
+            member = generator.choice(sorted(candidates))
+            candidates -= {member, *plan.roster.neighbors[member]}
             share = first_share + (last_share - first_share) * index / settings.moves
             start_seconds = wave * settings.wave_seconds + share * settings.open_seconds
             moves.append(Fault(start_seconds, settings.get_close_seconds(wave), member, MOVE))

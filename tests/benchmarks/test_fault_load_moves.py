@@ -28,6 +28,10 @@ def test_moves_are_in_open_sessions_and_of_honest_members_without_a_disk_loss():
         *(item.member for item in schedule if item.kind in disk_kinds),
     }
     assert faulty_members.isdisjoint(fault.member for fault in moves)
+    for wave in range(settings.waves):
+        members = {fault.member for fault in moves[4 * wave : 4 * wave + 4]}
+        assert len(members) == 4
+        assert all(members.isdisjoint(settings.plan.roster.neighbors[member]) for member in members)
     other_faults = [fault for fault in schedule if fault.kind != faults.MOVE]
     assert other_faults == faults.plan_faults(Settings(nodes=60), settings.plan)
 
