@@ -5,12 +5,14 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import astuple
 
+from peermean.node.monitoring.forgotten_results import ForgottenResultMonitor
 from peermean.protocol.chain.chain import Chain
 from peermean.protocol.chain.checkpoint import Checkpoint, SequenceRange
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.protocol.chain.slot_skips import SlotSkips
 from peermean.protocol.engine.chain_link import ChainLink
 from peermean.protocol.sessions.outcome_store import OutcomeStore
+from tests.faults.test_forgotten_results import CHEATER, finish_and_restore, restart_on_disk
 from tests.protocol.amendments.support import Network
 from tests.protocol.amendments.test_joint_restores import (
     collect_answers,
@@ -68,6 +70,7 @@ def test_second_restore_of_the_same_backups_keeps_the_recovered_result(is_in_bac
             wait_until_recovered(network)
         assert collect_answers(network, session_id, MEMBERS) == DONE
         assert collect_answers(network, lost_id, MEMBERS) == {("refused", LOST_SESSION_REASON)}
+        assert list_warnings_by_member(network) == {}
     run_session(network, "later")
 
 
@@ -79,6 +82,29 @@ def recover_result(network, session_id):
         for member in MEMBERS:
             restart_if_superseded(network, member)
     return collect_answers(network, session_id, MEMBERS)
+
+
+def list_warnings_by_member(network):
+    monitors = {member: ForgottenResultMonitor() for member in MEMBERS}
+    warnings = {key: item.list_warnings(network.get_member(key).engines) for key, item in monitors.items()}
+    return {member: items for member, items in warnings.items() if items}
+
+
+def restore_late_disk(is_result_kept):
+    """Return the network and the session's ID. One member has returned on a disk with the result."""
+    network, session_id, disk_with_result = finish_and_restore(is_result_kept)
+    restart_on_disk(network, CHEATER, disk_with_result)
+    network.run_for(60)
+    return network, session_id
+
+
+@pytest.mark.parametrize("is_result_kept", [True, False])
+def test_only_a_member_with_a_refused_result_has_a_warning(is_result_kept):
+    network, session_id = restore_late_disk(is_result_kept)
+    warnings = list_warnings_by_member(network)
+    assert {key: [session_id in text for text in items] for key, items in warnings.items()} == (
+        {} if is_result_kept else {CHEATER: [True]}
+    )
 
 
 def restore_and_reuse_sequence(network, backups):
@@ -118,6 +144,7 @@ def test_second_restore_keeps_a_recovered_result_whose_sequence_number_was_reuse
         network.finish_session(reusing_id)
     expected_answers = DONE if reusing_restore_index else {("refused", LOST_SESSION_REASON)}
     assert collect_answers(network, reusing_id, MEMBERS) == expected_answers
+    assert list_warnings_by_member(network) == {}
     run_session(network, "later")
 
 

@@ -11,7 +11,7 @@ from tests.faults.test_forgotten_results import (
     restart_on_disk,
     send_from_cheater,
 )
-from tests.faults.test_repeated_losses import DONE, MEMBERS, OTHER_MEMBERS, recover_result
+from tests.faults.test_repeated_losses import DONE, MEMBERS, OTHER_MEMBERS, recover_result, restore_late_disk
 from tests.open_bugs.support import parametrize_trigger, require_condition
 from tests.protocol.amendments.support import Network
 from tests.protocol.amendments.test_joint_restores import (
@@ -50,3 +50,9 @@ def test_cheater_gives_no_member_the_outcome_from_before_the_first_restore(is_ca
         send_from_cheater(network, OutcomeReply(bytes.fromhex(session_id), outcome), CHEATER)
     network.run_for(60)
     assert collect_answers(network, session_id, set(MEMBERS) - {CHEATER}) == DONE
+
+
+@parametrize_trigger("is_result_kept", True, False, "neither a stored result nor a refusal ever changes")
+def test_disk_that_returns_after_the_confirmation_has_the_answer_of_the_others(is_result_kept):
+    network, session_id = restore_late_disk(is_result_kept)
+    assert len(collect_answers(network, session_id, MEMBERS)) == 1

@@ -22,6 +22,7 @@ from peermean.node.light_gateway import LightGateway
 from peermean.node.monitoring.alerts import AlertMonitor
 from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.monitoring.delay_log import DelayLog
+from peermean.node.monitoring.forgotten_results import ForgottenResultMonitor
 from peermean.node.owner.earlier_results import EarlierResultExchange
 from peermean.node.owner.private_text import render_message
 from peermean.node.owner.proposals import list_veto_warnings
@@ -82,6 +83,7 @@ class Node:
         self.engines.transport.release = SOFTWARE_VERSION
         self.engines.transport.is_node_ready = lambda: self.get_health().status == "ready"
         self.clock = ClockMonitor(self.engines)
+        self._forgotten_results = ForgottenResultMonitor()
         self.alerts = AlertMonitor(self.engines, self.sessions, self.clock, config.closing_alert_hours)
         self.delays = DelayLog(self.engines, self.store)
         self.webhooks = [
@@ -201,6 +203,7 @@ class Node:
             storage_error=self.store.error,
             warnings=damage
             + list_loss_warnings(state_loss)
+            + self._forgotten_results.list_warnings(item.engine for item in self.engines.versions)
             + refusals
             + rejections
             + failures
