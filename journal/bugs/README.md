@@ -330,11 +330,13 @@
 | [restored-coordinator-named](restored-coordinator-named.md) | A coordinator that had lost its disk was named as a cheater |
 | [restored-node-answers-passes](restored-node-answers-passes.md) | A restored node answered passes after a withdrawal |
 | [restored-withdrawal](restored-withdrawal.md) | A restored node acknowledged the withdrawal of a counted input |
+| [late-backup-contradicts-refusal](late-backup-contradicts-refusal.md) | A backup that returned after a joint restore contradicted the refusal |
 | [resubmission-revives-withdrawal](resubmission-revives-withdrawal.md) | A resubmission revived a withdrawn input |
 | [results-after-departures](results-after-departures.md) | After a lost disk, the results of a version whose neighbors had left stayed missing |
 | [retries-never-lengthen-timeouts](retries-never-lengthen-timeouts.md) | Retries never lengthened the timeouts |
 | [retries-use-up-budget](retries-use-up-budget.md) | Retries and frequent corrections locked a member out of a session |
 | [reused-sequence-refused](reused-sequence-refused.md) | A result was refused after its sequence number had been reused |
+| [reused-sequence-refuses-result](reused-sequence-refuses-result.md) | A second restore refused a result whose sequence number was reused |
 | [roster-chain-repair](roster-chain-repair.md) | `roster install` could not replace a lost or damaged version |
 | [roster-file-time](roster-file-time.md) | An old modification time of a roster file made open sessions late |
 | [roster-gap-hides-sessions](roster-gap-hides-sessions.md) | A damaged roster file hid the sessions of earlier versions |
