@@ -105,3 +105,14 @@ This part is model-made too, by a model that wrote none of these changes and ran
 | A late repeat, the repeat's model, the doctor without a temporary directory, a first period's limits, two digests | They follow the behavior |
 
 The fault runs' checker is stricter: it demands an input after a rejected withdrawal, and derives `unstable_price`. It still accepts that reason on any linked lane, and takes such a lane's substitute from the outcome.
+
+## The tests that the wait for a predecessor changed
+
+This part is model-made, by a model that did not write 9db4155e. It ran both files.
+
+| Test | Verdict |
+|---|---|
+| `test_standing_passes.py` | As strict. Its mock now says that every session is admitted, so each pass reaches the same code as before |
+| `test_standing_periods.py` | Its assertions and limits are unchanged, but its workload is narrower. Three later cases ran beside an open session with an earlier deadline, which is now cancelled. That follows the intended behavior, which `test_standing_series.py` asserts. An early close beside such a session no longer counts the rule's rows; `tests/open_bugs/test_early_series_close.py` now expects that failure |
+
+89b3a690 and ce228b67 only add tests.

@@ -20,3 +20,16 @@ A member that submits by hand still fixes the history, and so does a rule in a s
 | Voters reject an early request | The submissions that 0.5.0 accepts would fail. Honest members need the same request for concurrent sessions |
 | The node keeps an early input until the admission | It cannot be acknowledged, because a lost disk would lose it |
 | An early admission uses no history | One member would then remove the bands instead of ageing them |
+
+## What a review measured
+
+A model announced three sessions on 9 or 10 node processes, each with a rule. Without `closes_at`, no rule waits.
+
+| Event during the wait | Second and third session | Without `closes_at` |
+|---|---|---|
+| The organizer closes each right after the previous result (YE2) | Refused, with 0 inputs | Count all |
+| A member loses its disk (YE3) | Omit it, because its rule is paused for them; it gets an alert for each | Count all |
+| A stricter `exposure_budget` | Refused; they must be announced again | Not run |
+| A key rotation, or an expulsion | Count all members | Not run |
+
+No acknowledged input is lost, and `node status` and `session status` said to keep the node running, so the wait stays. A close cannot wait for a rule that has made no request; `tests/open_bugs/test_early_series_close.py` shows that.

@@ -10,7 +10,7 @@ import pytest
 from peermean.node.automation.standing import DeferredSubmissionError, check_predecessors
 from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
 from tests.node.test_consent import has_warning
-from tests.node.test_standing_rules import announce_session, wait_for_input, write_file
+from tests.node.test_standing_rules import announce_session, wait_for_input, wait_for_rejection, write_file
 
 HOUR_SECONDS = 3600
 FILE_TEXT = "lane,cost\nA,1000\n"
@@ -18,7 +18,7 @@ FILE_TEXT = "lane,cost\nA,1000\n"
 
 def configure_rules(cluster):
     with Path(cluster.nodes[1].config_file).open("a") as file:
-        for topic in ("series", "admitted"):
+        for topic in ("series", "admitted", "terms"):
             file.write(f'\n[[standing_submissions]]\ntopic = "{topic}"\nfile = "{topic}.csv"\n')
             file.write("reuse_file = true\n")
         file.write('\n[[standing_submissions]]\ntopic = "dated"\nfile = "dated.csv"\n')
@@ -85,6 +85,16 @@ def test_rule_with_dated_rows_waits_only_for_a_period_that_has_not_begun(cluster
     assert wait_for_input(member, current_id) == [(1000, None)]
     wait_until(lambda: has_warning(member, f"{future_id}: it waits for the result"))
     assert not member.get_session(future_id).has_input
+
+
+def test_wait_hides_no_error_that_outlasts_it(cluster):
+    member, _ = cluster.nodes[1].create_client(), announce_series(cluster, "terms", 1)
+    closes_at = time.time() + 48 * HOUR_SECONDS
+    session_id = announce_session(cluster, "terms", "2027-02", closes_at=closes_at, decimals=1)
+    assert "not approved" in wait_for_rejection(member, session_id)
+    wait_until(
+        lambda: ("submission_failed", "terms") in {(item.kind, item.topic) for item in member.list_alerts()}
+    )
 
 
 def create_record(closes_at_hours, organizer=0, topic="van"):

@@ -66,6 +66,8 @@ MIN_DEADLINE_GAP_SECONDS = 12 * 3600
 """A session's predecessor has a `closes_at` that is at least this much earlier."""
 MAX_PREDECESSOR_DELAY_SECONDS = 3600
 """A rule waits for a predecessor's result for at most this long after its `closes_at`."""
+TERMS_CHECK_INTERVAL_SECONDS = 60.0
+"""How often a waiting rule repeats a successful check of the terms, which hashes the whole catalog."""
 _DEFAULT_OPTIONS = {"unknown_lanes": "skip", "rounding": "nearest"}
 _SAFE_PERIOD = re.compile(r"\w[\w. -]*")
 _CONFIRMATION_HINT = "as after an incomplete transfer; if it is complete, save it again or submit it yourself"
@@ -155,6 +157,8 @@ class _Follower:
     """The monotonic time of the latest pass without a pending input, or else of the first pass."""
     footerless_row_count: int | None = None
     """The number of selected rows in the latest export, if that had no footer."""
+    next_terms_check_seconds: float = 0.0
+    """The monotonic time from which a wait for a predecessor checks the terms again."""
 
     @property
     def options(self) -> ReadOptions:
@@ -301,12 +305,15 @@ class StandingSubmitter:
             return
         follower.settled_seconds = time.monotonic()
         await self._submit_pending_rows(follower)
-        if follower.may_wait and (record := self._sessions.find_unadmitted_record(session_id)):
-            check_predecessors(record, self._sessions.list_concurrent_records(session_id), time.time())
         file = await self._read_export(follower)
         if file is None or file.version == follower.applied_version:
             return
         follower.applied_version = None  # The input may change, so the applied version may come back as new.
+        if follower.may_wait and (record := self._sessions.find_unadmitted_record(session_id)):
+            if time.monotonic() >= follower.next_terms_check_seconds:
+                await self._select_terms(follower)  # Its errors outlast the wait, so they need an alert now.
+                follower.next_terms_check_seconds = time.monotonic() + TERMS_CHECK_INTERVAL_SECONDS
+            check_predecessors(record, self._sessions.list_concurrent_records(session_id), time.time())
         approved = await self._select_terms(follower)
         earlier = self._find_earlier_export(follower)
         try:
