@@ -2,7 +2,6 @@
 
 from functools import partial
 
-import numpy as np
 import pytest
 
 from peermean.decoding import ProtocolViolationError
@@ -11,7 +10,6 @@ from peermean.node.runtime.host import get_key_prefix
 from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.core.frames import Close, Finished, OutcomeQuery, OutcomeReply, encode
 from peermean.protocol.core.host import LOCK_PREFIX
-from peermean.protocol.core.quorum import encode_bitmap
 from peermean.protocol.sessions.announcement import (
     compute_denial_statement,
     encode_joint_denial,
@@ -120,12 +118,12 @@ def test_denial_may_omit_only_expelled_members():
     network, session_id, expelled_member = Network(), bytes(32), 3
     network.amend_roster(expelled=[network.get_name(expelled_member)])
 
-    def verify_denials(omitted_members, is_cancellation=True, is_bitmap_signed=True):
-        bitmap = encode_bitmap(np.isin(MEMBERS, omitted_members)) if omitted_members else b""
-        statement = compute_denial_statement(session_id, bitmap if is_bitmap_signed else b"")
+    def verify_denials(omitted_members, is_cancellation=True, is_roster_signed=True):
+        roster_id = network.get_roster().roster_id if omitted_members else b""
+        statement = compute_denial_statement(session_id, roster_id if is_roster_signed else b"")
         signers = set(MEMBERS).difference(omitted_members)
         denials = [network.identities[item].sign_vote(statement) for item in signers]
-        close = Close(session_id, is_cancellation, denial=encode_joint_denial(denials, bitmap))
+        close = Close(session_id, is_cancellation, denial=encode_joint_denial(denials, roster_id))
         verify_close(network.roster, ORGANIZER, close, network.get_member(ORGANIZER).lineage)
 
     verify_denials([])

@@ -1,18 +1,18 @@
-"""No remaining member has an earlier release's outcome of a session that the denials have refused.
+"""No full member has an earlier release's outcome of a session that the denials have refused.
 
-The rules are those of `sessions.outcome_poll`. A cheater has the outcome, shows it to any member at any time,
-signs every denial, and may be the collector. One honest member, the departing one, can stop for good and be
-expelled. Each other member learns of that at any later time. The departing member may still send frames.
+The rules are those of `sessions.outcome_poll` and `lineage.signers`. A cheater has the outcome, shows it to
+any member at any time, signs every denial, and may be the collector. Later roster versions change the record
+of one honest member, the subject. Each member learns of a version at any later time. A node that has left the
+roster or lost its key may still send frames.
 """
 
-from enum import Enum, auto
+from enum import Enum, IntEnum, auto
 from typing import NamedTuple
 
-from tests.model.engine.state_search import Model, Transition, replace_item
+from tests.model.engine.state_search import Model, Transition, insert_sorted, iterate_distinct
 
-HONEST_COUNT, SOURCE_COUNT = 4, 2
-DEPARTING_MEMBER = 0
-TWO_ANSWERS = "a remaining member has the outcome of a refused session"
+OTHER_COUNT, SOURCE_COUNT = 3, 2
+TWO_ANSWERS = "a full member has the outcome of a refused session"
 
 
 class DenialRule(Enum):
@@ -23,78 +23,137 @@ class DenialRule(Enum):
     DENIAL_COVERS_THE_EXPELLED_MEMBERS = auto()
     EXPELLED_MEMBER_IS_NO_SOURCE = auto()
     EXPELLED_MEMBER_IS_NOT_AWAITED = auto()
+    LIGHT_MEMBER_IS_NOT_AWAITED = auto()
+    PROMOTED_MEMBER_IS_AWAITED = auto()
+    PROMOTED_MEMBER_IS_NO_SOURCE = auto()
+    MEMBER_WITH_A_LATER_KEY_IS_AWAITED = auto()
+    LATER_KEY_MAY_DENY = auto()
+    DENIAL_COVERS_THE_KEYS = auto()
+    REPLACED_KEY_IS_NO_SOURCE = auto()
+    NEW_KEY_NEEDS_SEVERAL_SOURCES = auto()
+
+
+class Change(IntEnum):
+    NONE = 0
+    EXPULSION = auto()
+    DEMOTION = auto()
+    PROMOTION = auto()
+    ROTATION = auto()
+    REPLACEMENT = auto()
+
+
+DEPARTURES = Change.EXPULSION, Change.DEMOTION
 
 
 class Member(NamedTuple):
     has_outcome: bool = False
     needs_several_sources: bool = False
-    knows_expulsion: bool = False
-    denials: frozenset[bool] = frozenset()
-    """The value of `knows_expulsion` at each signature. A signature outlives the disk."""
+    known_version: int = 0
+    denials: tuple[int, ...] = ()
+    """The value of `known_version` at each signature. A signature outlives the disk."""
 
 
 class State(NamedTuple):
-    members: tuple[Member, ...]
-    is_expelled: bool = False
-    is_refused: bool = False
-
-    @property
-    def remaining_members(self):
-        return self.members[DEPARTING_MEMBER + 1 :] if self.is_expelled else self.members
+    subject: Member
+    others: tuple[Member, ...]
+    version: int = 0
+    refused_version: int | None = None
+    has_replaced_node_outcome: bool = False
 
 
 class DenialModel(Model):
+    """Each item of `changes` is one later roster version."""
+
+    def __init__(self, changes, removed_rule=None):
+        super().__init__(removed_rule)
+        self._changes = Change.NONE, *changes
+
     def list_initial_states(self):
-        members = (Member(),) * HONEST_COUNT
-        return [State(members), *(State(replace_item(members, index, Member(True))) for index in (0, 1))]
+        others = (Member(),) * OTHER_COUNT
+        holder = Member(has_outcome=True)
+        return [State(Member(), others), State(holder, others), State(Member(), (*others[1:], holder))]
 
     def find_violation(self, state):
-        has_outcome = any(member.has_outcome for member in state.remaining_members)
-        return TWO_ANSWERS if state.is_refused and has_outcome else None
+        if state.refused_version is None:
+            return None
+        members = state.others + (state.subject,) * (self._changes[state.refused_version] not in DEPARTURES)
+        return TWO_ANSWERS if any(member.has_outcome for member in members) else None
 
     def is_goal(self, state):
         """An outcome that a cheater shows after the first denials can leave the others delayed."""
-        return state.is_refused or any(member.has_outcome for member in state.members[DEPARTING_MEMBER + 1 :])
+        members = state.others + (state.subject,) * (self._changes[-1] not in DEPARTURES)
+        return state.refused_version is not None or any(member.has_outcome for member in members)
 
     def iterate_transitions(self, state):
-        for index, member in enumerate(state.members):
+        for member, others in iterate_distinct(state.others):
             for label, successor, is_honest in self._iterate_steps(state, member):
-                members = replace_item(state.members, index, successor)
-                is_guaranteed = is_honest and index != DEPARTING_MEMBER
-                yield Transition((label, index), state._replace(members=members), is_guaranteed)
-        yield Transition(("expel",), state._replace(is_expelled=True))
-        if self._has_joint_denial(state):
-            yield Transition(("refuse",), state._replace(is_refused=True))
+                successor_state = state._replace(others=insert_sorted(others, successor))
+                yield Transition((label, member), successor_state, is_honest)
+        is_running = state.version == len(self._changes) - 1 and self._changes[-1] not in DEPARTURES
+        is_writer = self._changes[state.version] is Change.REPLACEMENT
+        for label, successor, is_honest in self._iterate_steps(state, state.subject, is_writer):
+            yield Transition((label, "subject"), state._replace(subject=successor), is_honest and is_running)
+        if state.version + 1 < len(self._changes):
+            yield Transition(("amend",), self._apply_change(state))
+        for version in range(state.version + 1) if state.refused_version is None else ():
+            if self._has_joint_denial(state, version):
+                yield Transition(("refuse", version), state._replace(refused_version=version))
 
-    def _has_joint_denial(self, state):
-        rule, others = DenialRule, state.members[DEPARTING_MEMBER + 1 :]
-        if all(False in member.denials for member in state.members):
-            return True
-        if self.allows(rule.ONLY_AN_EXPELLED_MEMBER_IS_OMITTED):
-            return all(member.denials for member in others)
-        if not (state.is_expelled and self.enforces(rule.EXPELLED_MEMBER_IS_NOT_AWAITED)):
-            return False
+    def _apply_change(self, state):
+        version = state.version + 1
+        if self._changes[version] is Change.REPLACEMENT:
+            needs_several_sources = self.enforces(DenialRule.NEW_KEY_NEEDS_SEVERAL_SOURCES)
+            subject = Member(False, needs_several_sources, version, state.subject.denials)
+            state = state._replace(subject=subject, has_replaced_node_outcome=state.subject.has_outcome)
+        return state._replace(version=version)
+
+    def _has_joint_denial(self, state, version):
+        rule, change = DenialRule, self._changes[version]
+        is_subject_omitted = {
+            Change.NONE: self.allows(rule.ONLY_AN_EXPELLED_MEMBER_IS_OMITTED),
+            Change.EXPULSION: self.enforces(rule.EXPELLED_MEMBER_IS_NOT_AWAITED),
+            Change.DEMOTION: self.enforces(rule.LIGHT_MEMBER_IS_NOT_AWAITED),
+            Change.PROMOTION: self.allows(rule.PROMOTED_MEMBER_IS_AWAITED),
+        }.get(change, self.allows(rule.MEMBER_WITH_A_LATER_KEY_IS_AWAITED))
+        coverage_rule = (
+            rule.DENIAL_COVERS_THE_EXPELLED_MEMBERS if change in DEPARTURES else rule.DENIAL_COVERS_THE_KEYS
+        )
         return all(
-            member.denials and self.allows(rule.DENIAL_COVERS_THE_EXPELLED_MEMBERS, True in member.denials)
-            for member in others
+            member.denials and self.allows(coverage_rule, version in member.denials)
+            for member in state.others + (state.subject,) * (not is_subject_omitted)
         )
 
-    def _iterate_steps(self, state, member):
-        rule = DenialRule
-        if state.is_expelled:
-            yield "learn of the expulsion", member._replace(knows_expulsion=True), True
-        if self.allows(rule.DENIAL_NEEDS_NO_OUTCOME, not member.has_outcome):
-            successor = member._replace(
-                needs_several_sources=self.enforces(rule.DENIER_NEEDS_SEVERAL_SOURCES),
-                denials=member.denials | {member.knows_expulsion},
+    def _count_sources(self, state, member):
+        rule, known_changes = DenialRule, self._changes[: member.known_version + 1]
+        if Change.PROMOTION in known_changes:
+            is_subject_source = self.allows(rule.PROMOTED_MEMBER_IS_NO_SOURCE)
+        else:
+            is_subject_source = self.allows(
+                rule.EXPELLED_MEMBER_IS_NO_SOURCE, known_changes[-1] not in DEPARTURES
             )
+        has_subject_offered = state.subject.has_outcome or (
+            state.has_replaced_node_outcome
+            and self.allows(rule.REPLACED_KEY_IS_NO_SOURCE, Change.REPLACEMENT not in known_changes)
+        )
+        return (
+            1 + sum(item.has_outcome for item in state.others) + (is_subject_source and has_subject_offered)
+        )
+
+    def _iterate_steps(self, state, member, is_writer=False):
+        rule = DenialRule
+        if member.known_version < state.version:
+            yield "learn a version", member._replace(known_version=member.known_version + 1), True
+        may_sign = not is_writer or self.enforces(rule.LATER_KEY_MAY_DENY)
+        if may_sign and self.allows(rule.DENIAL_NEEDS_NO_OUTCOME, not member.has_outcome):
+            successor = member._replace(denials=tuple(sorted({*member.denials, member.known_version})))
+            if not is_writer:  # No witness records a writer's denial.
+                is_enforced = self.enforces(rule.DENIER_NEEDS_SEVERAL_SOURCES)
+                successor = successor._replace(needs_several_sources=is_enforced)
             yield "deny", successor, True
         if member.has_outcome:
             return
-        is_departed_ignored = member.knows_expulsion and self.enforces(rule.EXPELLED_MEMBER_IS_NO_SOURCE)
-        sources = state.remaining_members if is_departed_ignored else state.members
-        required_count = SOURCE_COUNT if member.needs_several_sources else 1
-        if 1 + sum(source.has_outcome for source in sources) >= required_count:
+        if self._count_sources(state, member) >= (SOURCE_COUNT if member.needs_several_sources else 1):
             yield "fetch", member._replace(has_outcome=True), False
-        successor = member._replace(needs_several_sources=self.enforces(rule.FAILED_CHECK_COUNTS_AS_A_DENIAL))
-        yield "lose the state directory", successor, False
+        if not is_writer:
+            is_enforced = self.enforces(rule.FAILED_CHECK_COUNTS_AS_A_DENIAL)
+            yield "lose the state directory", member._replace(needs_several_sources=is_enforced), False

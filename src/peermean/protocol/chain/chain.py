@@ -119,11 +119,11 @@ class Chain:
         self.pool = CertificatePool(services, self.sessions, self._handle_certificate)
         self.abstentions = Abstentions(services, self.sessions, self.pool, self.pipeline.entry)
         self.others = OtherChains(services, self.queue_update)
-        self.reopening = GapReopening(services, self.others.find_expelled_mask, self.queue_update)
+        self.reopening = GapReopening(services, self.queue_update)
         self.loss_confirmations = LossConfirmations(
             services,
             self._find_undecided_sessions,
-            self.others.find_expelled_mask,
+            lambda: services.lineage.find_signers(services.roster).omitted_mask,
             self.reopening,
             self._may_have_forgotten_manifest,
             self.queue_update,

@@ -106,7 +106,9 @@ class Eligibility:
             verify_close(roster, record.organizer, cancellation, self._lineage)
             signed = cancellation.compute_statement(), cancellation.signature
             is_replaced = self._lineage and self._lineage.is_key_replaced(roster, record.organizer, *signed)
-            if is_replaced and record.signed_cancellation is None:  # See `close_flood`.
+            if (
+                is_replaced and not cancellation.denial and record.signed_cancellation is None
+            ):  # See `close_flood`.
                 return False
         return True
 

@@ -5,8 +5,8 @@ The chain therefore divides the confirmations into rounds (journal/forgotten-res
 
 1. A member takes such evidence from a single peer only while it cannot have signed in the current round: its
    process has seen the round begin, and has not signed since. Afterwards it never confirms that session.
-2. Otherwise it takes an outcome from F + 1 neighbors, of which one has followed these rules. An expelled one
-   does not count, because the confirmation does not await it. An expulsion therefore voids all signatures.
+2. Otherwise it takes an outcome from F + 1 neighbors, of which one has followed these rules. One that
+   `lineage.signers` has ever omitted does not count. A change of the omitted members voids all signatures.
 3. Failing that, it requests a new round, which voids all confirmations. The chain decides either that round
    or the gap's confirmation first. A request needs no evidence, because a cheater can also refuse to confirm.
 4. A replaced disk may have signed, and forgotten the gap. So it follows rule 2 until it has caught up,
@@ -27,7 +27,6 @@ from peermean.decoding import ProtocolViolationError
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.core.frames import BaseFrame
-from peermean.protocol.core.quorum import MemberMask
 from peermean.protocol.core.slots import find_slot_number
 from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, MAX_LAG_SECONDS
@@ -49,11 +48,8 @@ class ReopeningRequest(BaseFrame, tag=189, frozen=True):
 class GapReopening(Component):
     """Calls `on_request` when `is_requested` becomes true."""
 
-    def __init__(
-        self, services: Services, find_expelled_mask: Callable[[], MemberMask], on_request: Callback
-    ) -> None:
+    def __init__(self, services: Services, on_request: Callback) -> None:
         super().__init__(services)
-        self._find_expelled_mask = find_expelled_mask
         self.is_requested = False
         self.is_accepting = False
         """Whether rule 1 applies."""
@@ -102,8 +98,8 @@ class GapReopening(Component):
         digests, digest = self._outcome_digests[session_id], outcome.progress.compute_digest()
         if peer in self.services.neighbors:
             digests[peer] = digest
-        is_expelled = self._find_expelled_mask()
-        return sum(item == digest and not is_expelled[key] for key, item in digests.items()) > FAULT_BOUND
+        is_omitted = self.services.lineage.find_signers(self.services.roster).ever_omitted_mask
+        return sum(item == digest and not is_omitted[key] for key, item in digests.items()) > FAULT_BOUND
 
     def accept_evidence(self, session_id: bytes, adopt_evidence: Callback) -> bool:
         """Return whether rule 1 applies. Otherwise a later round may call `adopt_evidence`."""

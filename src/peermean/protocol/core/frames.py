@@ -266,8 +266,8 @@ class MissingOutcome(BaseFrame, tag=35, frozen=True):
     session_id: bytes
     denial: bytes
     member: int
-    expelled_bitmap: bytes = b""
-    """The expelled members that `member` knows, which `denial` covers. Empty for none."""
+    signers_roster_id: bytes = b""
+    """`Signers.roster_id` in the view of `member`, which `denial` covers."""
 
 
 class WitnessStore(BaseFrame, tag=16, frozen=True):

@@ -102,6 +102,13 @@ class ChainLink(Component):
     def queue_update(self) -> None:
         self._chain.queue_update()
 
+    def list_missing_signers(self) -> list[int]:
+        confirmations = self._chain.loss_confirmations
+        session_ids = confirmations.session_ids
+        return (
+            confirmations.list_missing_members(session_ids[0]) if session_ids and not self.is_retired else []
+        )
+
     def list_closed_sessions(self) -> list[ClosedSession]:
         chain, sessions = self._chain, []
         for session_id in filter(chain.pool.is_complete, chain.head.agreement.rules.admissions):

@@ -150,9 +150,9 @@ class Engine(Runtime):
         self.chain.queue_update()
 
     def _has_all_decisions(self) -> bool:
-        """Few neighbors of an old roster version may be left, and expelled ones never report."""
-        catch_up, is_expelled = self.lifecycle.catch_up, self.chain.others.find_expelled_mask()
-        remaining_count = sum(not is_expelled[peer] for peer in self.services.neighbors)
+        """Few neighbors of an old roster version may be left, and expelled or light ones never report."""
+        catch_up, signers = self.lifecycle.catch_up, self.services.lineage.find_signers(self.services.roster)
+        remaining_count = sum(peer in signers.records for peer in self.services.neighbors)
         has_reports = len(catch_up.peer_inventories) >= min(HONEST_MAJORITY_COUNT, remaining_count)
         return has_reports and catch_up.has_all_decisions(self.chain.next_slot_number)
 

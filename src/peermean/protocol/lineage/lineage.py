@@ -6,6 +6,7 @@ from typing import NamedTuple, Protocol
 from peermean.crypto.signatures import verify_signature
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
+from peermean.protocol.lineage.signers import Signers, compute_signers
 from peermean.protocol.lineage.succession import starts_chain
 from peermean.protocol.lineage.summaries import SummaryStore
 from peermean.statistics.spec import SessionSpec
@@ -47,6 +48,9 @@ class LinkedChain(Protocol):
 
     def list_closed_sessions(self) -> list[ClosedSession]: ...
 
+    def list_missing_signers(self) -> list[int]:
+        """Return the members that have yet to confirm that the chain's sessions have no result."""
+
     def has_period(self, period_digest: bytes) -> bool:
         """Return whether this member knows a session of that topic and period in the chain."""
 
@@ -85,6 +89,8 @@ class Lineage:
         self._identity = identity
         self._store_roster = store_roster
         self._chain_versions: list[int] = []
+        self._signers: dict[bytes, Signers] = {}
+        """A cache, by the ID of the sessions' roster version."""
         self.set_rosters(rosters)
 
     @property
@@ -100,6 +106,7 @@ class Lineage:
         by_version = {roster.version: roster for roster in rosters}
         if by_version != self.rosters:
             self.rosters = by_version
+            self._signers.clear()
             self._chain_versions = [version for version, item in by_version.items() if starts_chain(item)]
             self.candidates = {
                 key: item for key, item in self.candidates.items() if item.version > self.latest.version
@@ -173,6 +180,18 @@ class Lineage:
             if key == self._identity.signing_key:
                 return self._identity, generation
         return identity, 0
+
+    def find_signers(self, roster: Roster) -> Signers:
+        """Return whom the sessions of `roster` await as of `latest`."""
+        if roster.roster_id not in self._signers:
+            self._signers[roster.roster_id] = compute_signers(
+                roster, self.iterate_later_rosters(roster.version)
+            )
+        return self._signers[roster.roster_id]
+
+    def find_own_identity(self, signing_key: bytes) -> Identity | None:
+        """Return this member's current or retired identity that has `signing_key`."""
+        return self._identity.find_identity(signing_key)
 
     def is_retired(self, version: int) -> bool:
         return version in self.chains and self.chains[version].is_retired

@@ -1,6 +1,8 @@
 """Fetches the earlier versions in whose pending sessions a member with a replaced key may have an input.
 
 A member whose first version continues a chain also fetches those up to the chain's start, to have an engine.
+After a joint restore, a chain may await the member's signature although its summary has no pending session.
+The neighbors then request it, and the member fetches that chain's versions too.
 
 Each version is pinned by its successor's `previous_id`, but its proof is not. So one source sends all of
 them, and they are installed only once each has been verified against its predecessor.
@@ -37,6 +39,11 @@ class PredecessorFetcher:
         self._rosters: list[Roster] = []
         """The first installed version and the fetched ones, newest first."""
         self._attempt_count = self._silent_round_count = 0
+        self._requested_versions: set[int] = set()
+
+    def handle_signature_request(self, version: int) -> None:
+        if 0 < version < self._lineage.first.version:
+            self._requested_versions.add(version)
 
     def handle_round(self, source_names: Sequence[str]) -> None:
         self._silent_round_count += 1
@@ -70,7 +77,7 @@ class PredecessorFetcher:
     def _needs_predecessor(self) -> bool:
         return not (self._lineage.chains or starts_chain(self._rosters[-1])) or any(
             summary.first_version < self._rosters[-1].version
-            and summary.pending_ids
+            and (summary.pending_ids or summary.first_version in self._requested_versions)
             and self._own_id in summary.list_member_ids()
             for summary in self._lineage.summaries.summaries.values()
         )

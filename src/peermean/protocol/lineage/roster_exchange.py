@@ -71,7 +71,13 @@ class RosterProof(msgspec.Struct, array_like=True, frozen=True, tag=3):
     proof: RosterDecision | RosterDocument
 
 
-_Frame = RosterStatus | RosterOffer | RosterFetch | RosterProof
+class SignatureRequest(msgspec.Struct, array_like=True, frozen=True, tag=4):
+    """The chain that starts with `version` awaits the receiver, whose key a later version has changed."""
+
+    version: int
+
+
+_Frame = RosterStatus | RosterOffer | RosterFetch | RosterProof | SignatureRequest
 _frame_decoder: msgspec.msgpack.Decoder[_Frame] = msgspec.msgpack.Decoder(_Frame)
 
 
@@ -116,6 +122,7 @@ class RosterExchange:
             self._awaited_names.clear()
             self._request_roster()
         self._predecessors.handle_round([name for name in self._neighbor_names if name in self._statuses])
+        self._request_signatures()
         is_due = self._round_count % STATUS_INTERVAL_ROUNDS == 1
         if is_due or self.is_stale:
             includes_current = self._round_count % (QUIET_INTERVAL_FACTOR * STATUS_INTERVAL_ROUNDS) == 1
@@ -148,6 +155,8 @@ class RosterExchange:
             self._handle_offer(name, frame)
         elif isinstance(frame, RosterFetch):
             self._handle_fetch(name, frame)
+        elif isinstance(frame, SignatureRequest):
+            self._predecessors.handle_signature_request(frame.version)
         elif (
             isinstance(frame.proof, RosterDocument)
             and frame.proof.draft.version < self._lineage.first.version
@@ -178,6 +187,17 @@ class RosterExchange:
         for candidate in lineage.candidates.values():
             for name in self._neighbor_names:
                 self._send_offer(name, candidate, is_installed=False)
+
+    def _request_signatures(self) -> None:
+        """A member with a replaced key may lack the chain's version, and then drops the chain's frames."""
+        lineage = self._lineage
+        for version, chain in lineage.chains.items():
+            for member in chain.list_missing_signers():
+                roster = lineage.rosters[version]
+                name, neighbors = roster.members[member].name, roster.neighbors[member]
+                is_neighbor = name in self._neighbor_names or roster.find_index(self._own_name) in neighbors
+                if is_neighbor and lineage.list_later_keys(roster, member):
+                    self._send_frame(name, encode(SignatureRequest(version)))
 
     def _is_known_current(self, name: str) -> bool:
         """Return whether `name` has reported the newest version, and no later one is on offer."""

@@ -1,6 +1,6 @@
 """An organizer's signed announcement of a session, and its signed close."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable
 
 import msgspec
 import numpy as np
@@ -8,19 +8,19 @@ from msgspec.structs import replace
 
 from peermean.crypto.field import ELEMENT_SIZE
 from peermean.crypto.hashing import compute_digest
-from peermean.crypto.multisignatures import VOTE_SIGNATURE_SIZE, aggregate_signatures
+from peermean.crypto.multisignatures import VOTE_SIGNATURE_SIZE, VoteKeys, aggregate_signatures
 from peermean.crypto.signatures import verify_signature
-from peermean.decoding import decode_peer_data
+from peermean.decoding import ProtocolViolationError, UnknownKeyError, decode_peer_data
 from peermean.errors import InvalidInputError, LimitExceededError, PeermeanError
 from peermean.frozen.interrupted.cancellations import is_signed_cancellation
 from peermean.membership.identity import Identity
+from peermean.membership.member import Member
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Close
-from peermean.protocol.core.quorum import MemberMask, decode_bitmap
-from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.fragments import MAX_ASSEMBLED_BYTES
 from peermean.protocol.instance.session_part import create_plan
 from peermean.protocol.lineage.lineage import Lineage
+from peermean.protocol.lineage.signers import compute_signers
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.validation import (
@@ -140,37 +140,32 @@ def _is_converted_cancellation(signing_key: bytes, close: Close) -> bool:
     return is_converted and is_signed_cancellation(signing_key, close.session_id, close.signature)
 
 
-def compute_denial_statement(session_id: bytes, expelled_bitmap: bytes = b"") -> bytes:
-    """Without expelled members it is the statement that release 0.5.0 has signed and stored."""
-    return compute_digest("no earlier outcome", session_id, *filter(None, [expelled_bitmap]))
+def compute_denial_statement(session_id: bytes, signers_roster_id: bytes = b"") -> bytes:
+    """With an empty `Signers.roster_id` it is the statement that release 0.5.0 has signed and stored."""
+    return compute_digest("no earlier outcome", session_id, *filter(None, [signers_roster_id]))
 
 
-def find_expelled_mask(roster: Roster, lineage: Lineage | None) -> MemberMask:
-    """Return the full members of `roster` that a later version of `lineage` has expelled."""
-    mask = np.zeros(roster.member_count, np.bool_)
-    for later_roster in lineage.iterate_later_rosters(roster.version) if lineage else ():
-        names = later_roster.draft.map_records()
-        mask |= [member.name not in names for member in roster.members]
-    return mask
-
-
-def encode_joint_denial(denials: Iterable[bytes], expelled_bitmap: bytes) -> bytes:
-    return aggregate_signatures(denials) + expelled_bitmap
+def encode_joint_denial(denials: Iterable[bytes], signers_roster_id: bytes) -> bytes:
+    return aggregate_signatures(denials) + signers_roster_id
 
 
 def _verify_joint_denial(roster: Roster, close: Close, lineage: Lineage | None) -> None:
-    signature, bitmap = close.denial[:VOTE_SIGNATURE_SIZE], close.denial[VOTE_SIGNATURE_SIZE:]
-    is_omitted = decode_bitmap(bitmap, roster.member_count) if bitmap else np.zeros(roster.member_count, bool)
-    if not close.is_cancellation or (is_omitted & ~find_expelled_mask(roster, lineage)).any():
-        raise ProtocolViolationError("the denial is no cancellation, or omits a member that is not expelled")
-    verify_denial(roster, close.session_id, signature, np.flatnonzero(~is_omitted).tolist(), bitmap)
+    """The denial names the version that defines its signers, so no later one changes the verdict."""
+    if not close.is_cancellation:
+        raise ProtocolViolationError("the close has a denial, but is no cancellation")
+    signature, roster_id = close.denial[:VOTE_SIGNATURE_SIZE], close.denial[VOTE_SIGNATURE_SIZE:]
+    later_rosters = list(lineage.iterate_later_rosters(roster.version)) if lineage else []
+    roster_ids = [b"", *(item.roster_id for item in later_rosters)]
+    if roster_id not in roster_ids:
+        raise UnknownKeyError("the denial names a roster version that this member lacks")
+    signers = compute_signers(roster, later_rosters[: roster_ids.index(roster_id)])
+    verify_denial(close.session_id, signature, signers.records.values(), roster_id)
 
 
 def verify_denial(
-    roster: Roster, session_id: bytes, denial: bytes, signers: Sequence[int], expelled_bitmap: bytes
+    session_id: bytes, denial: bytes, records: Collection[Member], signers_roster_id: bytes
 ) -> None:
-    signer_mask = np.isin(range(roster.member_count), signers)
-    if not roster.vote_keys.verify(
-        compute_denial_statement(session_id, expelled_bitmap), signer_mask, denial
-    ):
-        raise ProtocolViolationError(f"the denial is not signed by the expected {len(signers)} members")
+    statement = compute_denial_statement(session_id, signers_roster_id)
+    vote_keys = VoteKeys([record.vote_key for record in records])
+    if not (records and vote_keys.verify(statement, np.ones(len(records), np.bool_), denial)):
+        raise ProtocolViolationError(f"the denial is not signed by the expected {len(records)} members")

@@ -34,8 +34,9 @@ class CloseFlood:
         return sign_close(services.lineage.select_writer(services.roster, services.identity)[0], unsigned)
 
     def is_key_replaced(self, organizer: int, close: Close) -> bool:
+        """A denial needs no key of the organizer."""
         services = self._services
-        return services.lineage.is_key_replaced(
+        return not close.denial and services.lineage.is_key_replaced(
             services.roster, organizer, close.compute_statement(), close.signature
         )
 

@@ -1,15 +1,15 @@
 """Ends a half-opened session whose outcome no member has (journal/upgrade.md).
 
 A single member may hold the outcome of the earlier release, so no quorum can rule one out. The cancellation
-of such a session therefore needs a *denial*, a signed statement of having none, from every member that no
-later roster version has expelled. The chain then decides the refusal, after which the topic and period stay
-locked. The *collector* of the denials is the organizer, or after its expulsion the first remaining member.
+of such a session therefore needs a *denial*, a signed statement of having none, from every member that
+`lineage.signers` awaits, under its newest key. The chain then decides the refusal, after which the topic and
+period stay locked. The *collector* of the denials is the organizer, or else the first awaited member.
 
-A denial leaves once it is witnessed, so a disk without it fails its check. A member that has denied, or whose
-disk has ever failed a check, takes an earlier release's outcome only from F + 1 neighbors. So the first
-honest member with that outcome has not denied and never will, and no cancellation exists. That member may be
-expelled later. So a denial covers the expelled members, each expulsion needs new denials, and an expelled
-neighbor is not one of the F + 1.
+A denial leaves once it is witnessed, so a disk without it fails its check. A member that has denied, whose
+disk has ever failed a check, or whose key was replaced, takes an earlier release's outcome only from F + 1
+neighbors. So the first honest member with that outcome has not denied and never will, and no cancellation
+exists. That member may be omitted later, or lose the outcome with its key. So each change of the signers
+needs new denials and voids the neighbors' offers, and a neighbor that was ever omitted is none of the F + 1.
 
 The collector asks for denials only once all members have reported, unsigned, that they lack the outcome.
 Until then, the outcome of a member that upgrades late spreads like any other. An outbound-only collector
@@ -22,12 +22,11 @@ from functools import partial
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import Finished, MissingOutcome, OutcomeQuery, encode
-from peermean.protocol.core.quorum import encode_bitmap
+from peermean.protocol.lineage.signers import Signers
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.announcement import (
     compute_denial_statement,
     encode_joint_denial,
-    find_expelled_mask,
     verify_denial,
 )
 from peermean.protocol.sessions.registry import Registry, SessionRecord
@@ -45,21 +44,23 @@ class OutcomePoll:
         self._registry = registry
         self._cancel_session = cancel_session
         self._reports: defaultdict[tuple[bytes, bytes], dict[int, bytes]] = defaultdict(dict)
-        """Per session, bitmap of the expelled members and member that has reported, its denial if any."""
+        """Per session, `Signers.roster_id` and member that has reported, its denial if any."""
         self._query_forwarders: defaultdict[OutcomeQuery, set[int]] = defaultdict(set)
         self._report_senders: defaultdict[tuple[bytes, int], set[int]] = defaultdict(set)
-        self._outcome_senders: defaultdict[bytes, set[int]] = defaultdict(set)
+        self._outcome_senders: defaultdict[tuple[bytes, bytes], set[int]] = defaultdict(set)
+        """By session and `Signers.roster_id`."""
         self._is_denial_witnessed: dict[bytes, bool] = {}
         """By statement."""
         services.rollback_detector.check_listeners.append(self._record_failed_check)
 
     def find_collector(self, record: SessionRecord) -> int:
-        members = self._list_remaining_members()
-        return record.organizer if record.organizer in members or not members else members[0]
+        members = self._find_signers().records
+        return record.organizer if record.organizer in members else min(members, default=record.organizer)
 
     def list_awaited_members(self, record: SessionRecord) -> list[int]:
-        reports = self._reports[record.session_id, self._encode_expelled_members()]
-        peers = set(self._list_remaining_members()) - {self._services.own_index}
+        signers = self._find_signers()
+        reports = self._reports[record.session_id, signers.roster_id]
+        peers = signers.records.keys() - {self._services.own_index}
         return sorted(peers - reports.keys() or (peer for peer in peers if not reports[peer]))
 
     def handle_round(self) -> None:
@@ -70,14 +71,13 @@ class OutcomePoll:
                 and not record.signed_cancellation
                 and self.find_collector(record) == services.own_index
             ):
-                bitmap = self._encode_expelled_members()
-                peers, reports = self.list_awaited_members(record), self._reports[session_id, bitmap]
+                roster_id = self._find_signers().roster_id
+                peers, reports = self.list_awaited_members(record), self._reports[session_id, roster_id]
                 for peer in peers:
                     self._send_query(OutcomeQuery(session_id, needs_denial=peer in reports, member=peer))
-                if not peers and (denial := self._prepare_denial(record, bitmap)):
+                if not peers and (denial := self._prepare_denial(record)):
                     denials = reports | {services.own_index: denial}
-                    remaining_denials = [denials[member] for member in self._list_remaining_members()]
-                    self._cancel_session(record, encode_joint_denial(remaining_denials, bitmap))
+                    self._cancel_session(record, encode_joint_denial(denials.values(), roster_id))
 
     def handle_query(self, peer: int, query: OutcomeQuery) -> None:
         services, record = self._services, self._registry.get_record(query.session_id)
@@ -100,12 +100,16 @@ class OutcomePoll:
         record = self._registry.unfinished.get(report.session_id)
         if record is None or (member != peer and member not in services.roster.neighbors[peer]):
             return
-        bitmap = self._encode_expelled_members()
-        reports = self._reports[report.session_id, bitmap]
-        if report.expelled_bitmap != bitmap or reports.get(member):  # The collector repeats its query.
-            return
+        signers = self._find_signers()
+        reports = self._reports[report.session_id, signers.roster_id]
+        if (
+            report.signers_roster_id != signers.roster_id
+            or member not in signers.records
+            or reports.get(member)
+        ):
+            return  # The collector repeats its query.
         if report.denial:
-            verify_denial(services.roster, report.session_id, report.denial, [member], bitmap)
+            verify_denial(report.session_id, report.denial, [signers.records[member]], signers.roster_id)
         if (collector := self.find_collector(record)) != services.own_index:
             if member == peer:
                 services.host.send_frame(collector, encode(report))
@@ -122,20 +126,16 @@ class OutcomePoll:
             record.denial or services.host.read(_FAILED_CHECK_KEY)
         ):
             return True
-        senders = self._outcome_senders[record.session_id]
-        senders.add(peer)
-        sources = senders.intersection(services.neighbors, self._list_remaining_members())
-        if is_final := len(sources) > FAULT_BOUND:
-            del self._outcome_senders[record.session_id]
+        signers = self._find_signers()
+        senders = self._outcome_senders[key := (record.session_id, signers.roster_id)]
+        if peer in services.neighbors and not signers.ever_omitted_mask[peer]:
+            senders.add(peer)
+        if is_final := len(senders) > FAULT_BOUND:
+            del self._outcome_senders[key]
         return is_final
 
-    def _list_remaining_members(self) -> list[int]:
-        is_expelled = find_expelled_mask(self._services.roster, self._services.lineage)
-        return [member for member, item in enumerate(is_expelled.tolist()) if not item]
-
-    def _encode_expelled_members(self) -> bytes:
-        is_expelled = find_expelled_mask(self._services.roster, self._services.lineage)
-        return encode_bitmap(is_expelled) if is_expelled.any() else b""
+    def _find_signers(self) -> Signers:
+        return self._services.lineage.find_signers(self._services.roster)
 
     def _send_query(self, query: OutcomeQuery) -> None:
         roster = self._services.roster
@@ -147,18 +147,24 @@ class OutcomePoll:
         if record.finished_at is not None:
             answer = encode(Finished(record.session_id))
         else:
-            bitmap = self._encode_expelled_members()
-            denial = self._prepare_denial(record, bitmap) if query.needs_denial else b""
-            answer = encode(MissingOutcome(record.session_id, denial, query.member, bitmap))
+            denial = self._prepare_denial(record) if query.needs_denial else b""
+            roster_id = self._find_signers().roster_id
+            answer = encode(MissingOutcome(record.session_id, denial, query.member, roster_id))
         for peer in peers:
             self._services.host.send_frame(peer, answer)
 
-    def _prepare_denial(self, record: SessionRecord, expelled_bitmap: bytes) -> bytes:
-        """Return this member's denial, or nothing until it is witnessed."""
-        services, statement = self._services, compute_denial_statement(record.session_id, expelled_bitmap)
+    def _prepare_denial(self, record: SessionRecord) -> bytes:
+        """Return this member's denial. It is empty until witnessed, and if the member is no signer."""
+        services, signers = self._services, self._find_signers()
+        statement = compute_denial_statement(record.session_id, signers.roster_id)
         if statement not in self._is_denial_witnessed:
-            self._is_denial_witnessed[statement] = False
-            record.denial = services.identity.sign_vote(statement)
+            own_record = signers.records.get(services.own_index)
+            identity = services.lineage.find_own_identity(own_record.signing_key) if own_record else None
+            if identity is None:
+                return b""
+            # A replaced key has no witnesses, and needs F + 1 sources on any disk.
+            self._is_denial_witnessed[statement] = services.rollback_detector.is_key_replaced
+            record.denial = identity.sign_vote(statement)
             self._registry.save_record(record)
             services.rollback_detector.record_action(
                 partial(self._is_denial_witnessed.update, {statement: True})
