@@ -1,6 +1,7 @@
 """The repeat check finds a summary in either tier of the store, without reading the archived ones."""
 
 import asyncio
+import os
 from collections import deque
 from unittest import mock
 
@@ -14,6 +15,8 @@ from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.repeats.differencing import is_repeat, summarize_submission
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
+from peermean.storage import store_format
+from peermean.storage.backup import back_up_store
 from peermean.storage.database import DATABASE_FILE_NAME
 from peermean.storage.store_format import StorageError
 from tests.node.test_archive import open_store
@@ -112,5 +115,83 @@ def test_failed_pass_changes_no_filter_and_a_lost_filter_is_not_overwritten(tmp_
             write_summaries(store, [2])
             await archive_summaries(store)
             assert store.list_lost_keys(FILTER_PREFIX) == lost_keys != []
+
+    asyncio.run(run_test())
+
+
+def assert_repeats_are_found(store, summaries):
+    assert store.list_lost_keys("") == []
+    search = create_search(store)
+    assert [search.find_repeat(NEW_SESSION_ID, summary) for summary in summaries.values()] == [*summaries]
+    assert search.find_repeat(NEW_SESSION_ID, generate_summary(99)) is None
+
+
+async def run_archiver_once(store):
+    """Run it until it waits for its first pass."""
+    with (
+        mock.patch("peermean.node.archive.archiver.INTERVAL_SECONDS", 0),
+        pytest.raises(InterruptedError),
+    ):
+        await Archiver(store).run(list, mock.Mock(side_effect=InterruptedError))
+
+
+@pytest.mark.parametrize("lost_indexes", [[0], [-1], [0, 1, -1]])
+def test_lost_filters_are_rebuilt_from_the_archived_summaries(tmp_path, lost_indexes):
+    async def run_test():
+        async with open_store(tmp_path) as store:
+            summaries = write_summaries(store, range(40))
+            await archive_summaries(store)
+            filter_keys = store.list_keys(FILTER_PREFIX)
+        index = read_index(tmp_path)
+        for lost_index in lost_indexes:
+            for copy in index[filter_keys[lost_index]].extent.split_copies():
+                flip_bit(tmp_path / DATABASE_FILE_NAME, copy.offset)
+        async with open_store(tmp_path) as store:
+            assert len(store.list_lost_keys(FILTER_PREFIX)) == len(lost_indexes)
+            await run_archiver_once(store)
+            assert_repeats_are_found(store, summaries)
+            summaries |= write_summaries(store, range(40, 50))
+            await archive_summaries(store)
+            assert_repeats_are_found(store, summaries)
+
+    asyncio.run(run_test())
+
+
+async def commit_writes(store):
+    store.call_when_durable((is_durable := asyncio.Event()).set)
+    await is_durable.wait()
+
+
+async def damage_log_after_pass(directory, is_first_pass):
+    """Return the stored summaries. The log is readable only up to the start of the pass."""
+    async with open_store(directory) as store:
+        summaries = write_summaries(store, range(2))
+        if not is_first_pass:
+            await archive_summaries(store)
+        summaries |= write_summaries(store, range(2, 4))
+    async with open_store(directory) as store:
+        store.write("snapshot", b"")  # The first commit starts a new log.
+        await commit_writes(store)
+        await archive_summaries(store)
+        for index in range(20):  # These values reuse the pages that the pass has freed.
+            await commit_writes(store)
+            store.write(f"later/{index}", bytes(1000))
+        store.abort()
+    with (directory / DATABASE_FILE_NAME).open("r+b") as file:
+        header = store_format.read_headers(file.fileno())[0]
+        offset = store_format.read_log(file.fileno(), header).content.index(header.marker, 1)
+        for extent in header.log.split_copies():
+            os.pwrite(file.fileno(), bytes(30), extent.offset + offset)
+    return summaries
+
+
+def test_log_that_is_salvaged_after_a_pass_loses_no_archived_value(tmp_path):
+    async def run_test():
+        summaries = await damage_log_after_pass(directory := tmp_path / "state", is_first_pass=False)
+        async with open_store(directory) as store:
+            assert {key.split("/")[1] for key in store._database.lost_keys} == {"summary", "repeat-filter"}
+            await run_archiver_once(store)
+            assert_repeats_are_found(store, summaries)
+        assert back_up_store(directory, tmp_path / "backup") == []
 
     asyncio.run(run_test())

@@ -1,9 +1,12 @@
 """A member that restarts with a damaged record loses only that record, and never deals or votes twice."""
 
+from contextlib import nullcontext
+
 import pytest
 
 from peermean.errors import ConflictError, UnavailableError
 from peermean.protocol.core.frames import OutcomeReply, encode
+from peermean.store_keys import RESTORED_KEY
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.history import History
 from peermean.testing.history_checks import find_violations
@@ -88,6 +91,25 @@ def test_damaged_lock_refuses_submissions_that_it_might_have_refused(simulation)
     restart_with_damage(simulation, "lock/summary/")
     with pytest.raises(ConflictError, match="a lock is damaged"):
         simulation.submit(MEMBER, next_session.id, next_session.market.get_submission(MEMBER))
+
+
+@pytest.mark.parametrize(("is_salvaged", "is_finished"), [(True, False), (True, True), (False, False)])
+def test_only_a_salvaged_log_drops_a_lost_summary_and_only_of_an_unfinished_session(
+    simulation, is_salvaged, is_finished
+):
+    session = FreightSession(simulation, dense=True)
+    if is_finished:
+        finish_session(session)
+    next_session = FreightSession(simulation, 1, submitters=())
+    simulation.crash(MEMBER)
+    if is_salvaged:
+        simulation.nodes[MEMBER].disk[RESTORED_KEY] = b"1"
+    restart_with_damage(simulation, "lock/summary/")
+    simulation.run_for(5)
+    is_dropped = is_salvaged and not is_finished
+    with nullcontext() if is_dropped else pytest.raises(ConflictError, match="a lock is damaged"):
+        simulation.submit(MEMBER, next_session.id, next_session.market.get_submission(MEMBER))
+    assert get_status(next_session).has_input == is_dropped
 
 
 @pytest.mark.parametrize("prefix", ["scratch/", "witness/own", "announcement/"])

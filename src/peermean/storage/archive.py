@@ -49,6 +49,12 @@ class Archive:
     def generation(self) -> int:
         return self.files.generation
 
+    def has_later_commit(self) -> bool:
+        """Return whether each readable file has a later commit than the log's `generation`."""
+        with self.files.reader_lock:
+            generations = [number for _, number in self._query_readers(ArchiveFile.read_generation)]
+        return min(generations, default=0) > self.generation
+
     def read_value(self, key: str) -> bytes | None:
         """Raise StorageError if the key exists, or may exist, and no file returns its value."""
         group = _GROUP_PATTERN.match(key)

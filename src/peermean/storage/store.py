@@ -144,6 +144,17 @@ class Store:
         self._commit_requests: SimpleQueue[bool] = SimpleQueue()
         """False ends the writer thread."""
         Thread(target=self._run_writer, name="store", daemon=True).start()
+        if self._lost_keys:
+            self._drop_archived_lost_keys()
+
+    def _drop_archived_lost_keys(self) -> None:
+        """A salvaged log still lists values that a later pass has archived, and whose pages are reused."""
+        with contextlib.suppress(StorageError):  # The remaining keys stay lost.
+            for key in sorted(self._lost_keys) if self.archive.has_later_commit() else ():
+                if self.archive.read_value(key) is not None:
+                    self._lost_keys.remove(key)
+                    self._delete_recent_key(key)
+                    self._start_checkpoint_timer()
 
     def abort(self) -> None:
         """Discard the queued batch, which holds all writes of the running callback, and every later one."""

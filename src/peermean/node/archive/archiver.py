@@ -10,6 +10,7 @@ import re
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from itertools import cycle
 from typing import NamedTuple
 
 from peermean.crypto.hashing import compute_digest
@@ -87,6 +88,8 @@ class Archiver:
         """Verify, repair and extend the archive until cancelled."""
         while True:
             for _ in range(MAX_DEFERRED_PASS_COUNT):
+                with self._record_errors():
+                    await self.rebuild_lost_filters()
                 await asyncio.sleep(INTERVAL_SECONDS)
                 if self._store.archive.files.needs_repair:  # Reads answer 503 meanwhile.
                     with self._record_errors():
@@ -120,6 +123,25 @@ class Archiver:
                 values, size = {}, 0
         await self._commit_values(values)
 
+    async def rebuild_lost_filters(self) -> None:
+        """Distribute the archived summaries that no intact filter has. It must not overlap a pass."""
+        store = self._store
+        if not (lost_keys := store.list_lost_keys(FILTER_PREFIX)):
+            return
+        intact_keys = store.list_keys(FILTER_PREFIX)
+        summary_keys = set(store.list_keys(SUMMARY_PREFIX)).difference(store.list_recent_keys(SUMMARY_PREFIX))
+        for key in intact_keys:
+            summary_keys.difference_update(decode_filter(store.read(key) or b"").summary_keys)
+            await asyncio.sleep(0)
+        filters = {key: RepeatFilter() for key in lost_keys}
+        for key, repeat_filter in zip(sorted(summary_keys), cycle(filters.values())):
+            repeat_filter.add_summary(key, store.read(key) or b"")
+            await asyncio.sleep(0)
+        for key, repeat_filter in filters.items():
+            repeat_filter.is_full |= key < max(lost_keys + intact_keys)  # A search ends at any other.
+            store.write(key, encode(repeat_filter))
+        store.call_when_durable(lambda: None)  # A backup fails until this commit.
+
     @contextmanager
     def _record_errors(self) -> Iterator[None]:
         try:
@@ -140,7 +162,7 @@ class Archiver:
             self._store.write(get_filter_key(number), encode(repeat_filter))
 
     def _extend_filters(self, summaries: dict[str, bytes]) -> dict[int, RepeatFilter]:
-        """Return the changed filters by number. A lost one stays lost, for the repeat check to report."""
+        """Return the changed filters by number. A lost one awaits `rebuild_lost_filters`."""
         store, filters = self._store, {}
         last_key = max(
             [get_filter_key(0), *store.list_recent_keys(FILTER_PREFIX), *store.list_lost_keys(FILTER_PREFIX)]

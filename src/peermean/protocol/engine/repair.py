@@ -23,9 +23,10 @@ from peermean.protocol.chain.counted_versions import CountedVersions
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.services import Services
+from peermean.protocol.sessions.period_locks import delete_lost_summary
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore, set_submission_aside
-from peermean.store_keys import LossAction, get_record_kind
+from peermean.store_keys import RESTORED_KEY, LossAction, get_record_kind
 
 _SCRATCH_PREFIX = "scratch/"
 _SUBMISSION_PREFIX = "submission/"
@@ -38,7 +39,12 @@ def reset_unrepairable_store(host: Host) -> None:
 
     No peer has the submissions, so they stay. Without their records, those to unfinished sessions cannot pass
     the disk check, and are set aside as discarded.
+
+    A salvaged log still lists the summary that a later correction has replaced, and whose pages are reused.
+    It then lacks that session's summary, as does a backup from before the submission.
     """
+    for key in host.list_keys("unfinished/") if host.read(RESTORED_KEY) is not None else ():
+        delete_lost_summary(host, _parse_id(key))
     actions = {key: get_record_kind(key).loss_action for key in host.list_lost_keys("")}
     for key, action in actions.items():
         if action is LossAction.DELETE:

@@ -273,6 +273,11 @@ def read_lock(host: Host, key: str) -> PeriodLock | None:
     return msgspec.msgpack.decode(stored, type=PeriodLock) if stored else None
 
 
+def delete_lost_summary(host: Host, session_id: bytes) -> None:
+    for key in host.list_lost_keys(f"{SUMMARY_PREFIX}{session_id.hex()}/"):
+        host.delete_prefix(key)
+
+
 def get_recent_prefix(topic: str) -> str:
     return f"{RECENT_PREFIX}{compute_digest('topic', normalize_name(topic))[:12].hex()}/"
 
