@@ -347,7 +347,7 @@ def test_busy_node_archives_only_a_large_backlog(monkeypatch, excess_count):
     monkeypatch.setattr(archiver, "INTERVAL_SECONDS", 0)
     backlog_count = archiver.MAX_BUSY_SESSION_COUNT + excess_count
     monkeypatch.setattr(archiver, "count_recent_results", lambda *_: backlog_count)
-    node_archiver = archiver.Archiver(mock.Mock())
+    node_archiver = archiver.Archiver(mock.Mock(list_lost_keys=lambda prefix: []))
     node_archiver._repair_archive, node_archiver.archive_sessions = mock.AsyncMock(), mock.AsyncMock()
     is_busy = mock.Mock(side_effect=[True, InterruptedError])
     with pytest.raises(InterruptedError):

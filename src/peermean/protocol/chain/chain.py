@@ -123,7 +123,6 @@ class Chain:
         self.loss_confirmations = LossConfirmations(
             services,
             self._find_undecided_sessions,
-            lambda: services.lineage.find_signers(services.roster).omitted_mask,
             self.reopening,
             self._may_have_forgotten_manifest,
             self.queue_update,

@@ -2,7 +2,7 @@
 
 Members that were restored together can have forgotten a result, and the votes that decided its manifest.
 Their quorum would then refuse or open a session whose result an absent member has published. No rule tells a
-late member from a lost one, so none may be missing, unless a later roster version has expelled it.
+late member from a lost one, so none may be missing, unless `lineage.signers` omits it.
 If the chain cannot have forked, absent members are awaited only for `ABSENCE_TIMEOUT_SECONDS`. That lets the
 present ones note the loss, which their alerts need.
 
@@ -21,7 +21,7 @@ from typing import NamedTuple
 from peermean.crypto.hashing import compute_digest
 from peermean.protocol.chain.gap_reopening import GapReopening
 from peermean.protocol.chain.signature_flood import SignatureFlood, SignatureFrame
-from peermean.protocol.core.quorum import MemberMask, format_member_names
+from peermean.protocol.core.quorum import format_member_names
 from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
 from peermean.protocol.services import Services
@@ -47,7 +47,7 @@ class UndecidedSessions(NamedTuple):
     """Sorted. A restored organizer can reuse sequence numbers, so equal counts can hide a session."""
     unfinished_ids: tuple[bytes, ...] = ()
     """Sorted. Empty for `NO_GAP`."""
-    expelled_members: tuple[int, ...] = ()
+    omitted_members: tuple[int, ...] = ()
     """Sorted. One of them may have helped to supply a result since the earlier signatures."""
 
 
@@ -58,14 +58,12 @@ class LossConfirmations(SignatureFlood):
         self,
         services: Services,
         find_sessions: Callable[[], UndecidedSessions],
-        find_expelled_mask: Callable[[], MemberMask],
         reopening: GapReopening,
         needs_every_member: Callable[[bytes], bool],
         on_confirmed: Callback,
     ) -> None:
         super().__init__(services)
         self._find_sessions = find_sessions
-        self._find_expelled_mask = find_expelled_mask
         self._on_confirmed = on_confirmed
         self._reopening = reopening
         self._needs_every_member = needs_every_member
@@ -120,13 +118,13 @@ class LossConfirmations(SignatureFlood):
 
     def _list_unsigned_members(self) -> list[int]:
         members = set(range(self.services.roster.member_count))
-        return sorted(members.difference(self._signatures, self._sessions.expelled_members))
+        return sorted(members.difference(self._signatures, self._sessions.omitted_members))
 
     def _update_statement(self) -> None:
         now_seconds = self.services.host.get_monotonic_seconds()
         if (sessions := self._find_sessions()).session_ids:
-            is_expelled = self._find_expelled_mask()[: self.services.roster.member_count]
-            sessions = sessions._replace(expelled_members=tuple(is_expelled.nonzero()[0].tolist()))
+            is_omitted = self.services.lineage.find_signers(self.services.roster).omitted_mask
+            sessions = sessions._replace(omitted_members=tuple(is_omitted.nonzero()[0].tolist()))
         if sessions != self._sessions:
             self._sessions, self._is_complete, self._changed_at_seconds = sessions, False, now_seconds
         self._update_overdue_sessions(now_seconds >= self._changed_at_seconds + ABSENCE_TIMEOUT_SECONDS)
