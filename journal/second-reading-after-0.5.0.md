@@ -113,6 +113,6 @@ This part is model-made, by a model that did not write 9db4155e. It ran both fil
 | Test | Verdict |
 |---|---|
 | `test_standing_passes.py` | As strict. Its mock now says that every session is admitted, so each pass reaches the same code as before |
-| `test_standing_periods.py` | Its assertions and limits are unchanged, but its workload is narrower. Three later cases ran beside an open session with an earlier deadline, which is now cancelled. That follows the intended behavior, which `test_standing_series.py` asserts. An early close beside such a session no longer counts the rule's rows; `tests/open_bugs/test_early_series_close.py` now expects that failure |
+| `test_standing_periods.py` | Its assertions and limits are unchanged, but its workload is narrower. Three later cases ran beside an open session with an earlier deadline, which is now cancelled. An early close beside such a session no longer counted the rule's rows |
 
-89b3a690 and ce228b67 only add tests.
+That commit is [reverted](bugs/standing-rule-fixes-old-bands.md#why-it-is-reverted), and both files with it. 89b3a690 and ce228b67 only add tests.

@@ -1,4 +1,6 @@
-# A standing rule fixed the bands of a whole series
+# A standing rule fixed the bands of a whole series (open)
+
+**The fix below, 9db4155e and 39497af7, is reverted.** The last section says why.
 
 - **Found by** the design of [the admission](../admission.md), as a limit.
 - **Symptom.** An organizer announced three periods ahead. One member's rule submitted to all three within seconds, so none had a history.
@@ -7,7 +9,7 @@
   The wait depends on no data of the member, so it shows the organizer nothing.
 - **A fault of the first version,** found by reading it. It also waited during the session's period, after which a week-to-date export no longer has the rows. A rule with `date_column` or `{period}` now waits only for a calendar period that has not begun.
   Its session can therefore lack the results of the sessions that are still open when the period begins, typically one.
-- **Test.** `tests/node/test_standing_series.py`. Without the fix, the histories are `[None, None, None]`. A test in `test_standing_periods.py` now cancels its session, for which the rule would wait in the next tests.
+- **Test.** `tests/open_bugs/test_standing_series.py`, an expected failure.
 - **Cost.** The node must run at some time between the two deadlines, as if the session had been announced then. `node status` lists it as pending. If the organizer closes the later session first and nobody has submitted by hand, it is refused.
 
 ## What stays open
@@ -32,4 +34,9 @@ A model announced three sessions on 9 or 10 node processes, each with a rule. Wi
 | A stricter `exposure_budget` | Refused; they must be announced again | Not run |
 | A key rotation, or an expulsion | Count all members | Not run |
 
-No acknowledged input is lost, and `node status` and `session status` said to keep the node running, so the wait stays. A close cannot wait for a rule that has made no request; `tests/open_bugs/test_early_series_close.py` shows that.
+No acknowledged input is lost, and `node status` and `session status` said to keep the node running. The wait also hid lasting errors, such as unapproved terms (YE1), which 39497af7 repaired.
+
+## Why it is reverted
+
+A close cannot wait for a rule that has made no request, so YE2 and YE3 have no repair. With the wait, a sequence that 0.5.0 counts in full ends refused, and a member that could switch off must run again.
+Without it, a session has older bands, names the member in `early_submitter`, and counts everybody. A cheater could fix the bands either way, by hand. A released test had needed a narrower workload to pass, which hid YE2.

@@ -41,7 +41,6 @@ class Node:
             select_standing_terms=lambda *_: SPEC,
             submit_automatic_input=self._reject_input,
             has_automatic_call=lambda _: False,
-            find_unadmitted_record=lambda _: None,
             get_session_policy=SessionPolicy,
             wait_until_durable=AsyncMock(),
             find_rows=lambda query: list(filter(query.is_match, self.rows)),

@@ -49,9 +49,6 @@ def test_period_in_progress_gets_the_export_after_its_end(cluster, has_deadline)
     assert wait_for_input(member, session_id) == [(1000, None)]
     write_file(cluster, "van", f"{text}A,2000,{day}\n", modified_at=time.time() + 2 * DAY_SECONDS)
     wait_until(lambda: wait_for_input(member, session_id) == [(1500, None)])
-    if has_deadline:  # The rule would wait for it in the other tests, whose sessions close later.
-        cluster.nodes[0].create_client().cancel_session(session_id)
-        wait_until(lambda: member.get_session(session_id).is_final)
 
 
 def test_two_recurring_rules_share_a_spec_file(cluster):

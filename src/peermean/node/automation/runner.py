@@ -21,12 +21,7 @@ from peermean.node.automation.export_store import ExportStore
 from peermean.node.automation.file_access import FileAccess
 from peermean.node.automation.resubmission import Resubmitter
 from peermean.node.automation.schedules import ScheduleStore, check_period
-from peermean.node.automation.standing import (
-    DeferredSubmissionError,
-    MissingExportError,
-    StandingSubmitter,
-    get_action_name,
-)
+from peermean.node.automation.standing import MissingExportError, StandingSubmitter, get_action_name
 from peermean.node.monitoring.alerts import STANDING_FAILURE_REASON, AlertMonitor
 from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.owner.sessions import SessionService
@@ -126,13 +121,13 @@ class Automation:
             self._announcement_task.cancel()
 
     def _is_expected_wait(self, session_id: str, error: Exception) -> bool:
-        """Return whether the submission only awaits its export, a predecessor, or `min_data_age_days`."""
+        """Return whether the submission only awaits its period's export, or `min_data_age_days`."""
         age_days = self._sessions.get_session_policy().min_data_age_days
         if age_days and isinstance(error, ConflictError):
             with contextlib.suppress(PeermeanError):
                 period = self._sessions.get_session(session_id).period
                 return time.time() < compute_earliest_time(period, age_days).timestamp()
-        return isinstance(error, MissingExportError | DeferredSubmissionError)
+        return isinstance(error, MissingExportError)
 
     def _list_skipped_sessions(self) -> list[SessionInfo]:
         """Return the sessions that would follow a file, but are closed only by this node's fast clock."""

@@ -14,7 +14,7 @@ import contextlib
 import re
 import time
 from collections import defaultdict
-from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Iterator, Sequence
 from copy import copy
 from dataclasses import dataclass
 from datetime import UTC, date, datetime
@@ -51,8 +51,7 @@ from peermean.node.automation.export_store import ExportStore
 from peermean.node.owner.inputs import AutomaticInput
 from peermean.node.owner.private_text import mark_private
 from peermean.node.owner.sessions import SessionService
-from peermean.protocol.sessions.registry import SessionRecord
-from peermean.statistics.names import normalize_name, normalize_session_name
+from peermean.statistics.names import normalize_session_name
 from peermean.statistics.periods import parse_period
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import Submission, create_empty_submission
@@ -62,12 +61,6 @@ MAX_QUEUE_SECONDS = 1.0
 """In one pass, no further session of an organizer and topic starts after its others have taken this long."""
 MAX_SILENT_PENDING_SECONDS = 20.0
 """An input that is pending for longer gets a warning."""
-MIN_DEADLINE_GAP_SECONDS = 12 * 3600
-"""A session's predecessor has a `closes_at` that is at least this much earlier."""
-MAX_PREDECESSOR_DELAY_SECONDS = 3600
-"""A rule waits for a predecessor's result for at most this long after its `closes_at`."""
-TERMS_CHECK_INTERVAL_SECONDS = 60.0
-"""How often a waiting rule repeats a successful check of the terms, which hashes the whole catalog."""
 _DEFAULT_OPTIONS = {"unknown_lanes": "skip", "rounding": "nearest"}
 _SAFE_PERIOD = re.compile(r"\w[\w. -]*")
 _CONFIRMATION_HINT = "as after an incomplete transfer; if it is complete, save it again or submit it yourself"
@@ -84,32 +77,6 @@ _WINDOW_MESSAGE = (
 
 class MissingExportError(FileNotFoundError):
     """The period's own file does not exist. That is normal until its export runs, so it raises no alert."""
-
-
-class DeferredSubmissionError(UnavailableError):
-    """An earlier session of the series has no result yet. That is normal, so it raises no alert."""
-
-
-def check_predecessors(
-    record: SessionRecord, unfinished_records: Iterable[SessionRecord], now_unix_seconds: float
-) -> None:
-    """Raise DeferredSubmissionError while an input to the unadmitted `record` would fix an old history.
-
-    Without `closes_at`, a session may close together with the others, so it neither waits nor is awaited.
-    """
-    for other in unfinished_records:
-        if (
-            record.closes_at is not None
-            and other.closes_at is not None
-            and other.closes_at + MIN_DEADLINE_GAP_SECONDS <= record.closes_at
-            and now_unix_seconds < other.closes_at + MAX_PREDECESSOR_DELAY_SECONDS
-            and other.organizer == record.organizer
-            and normalize_name(other.topic) == normalize_name(record.topic)
-        ):
-            raise DeferredSubmissionError(
-                f"it waits for the result of session {other.session_id.hex()}, which closes earlier, because "
-                "an input would fix older bands for all members; keep the node running"
-            )
 
 
 def get_source_file(source: StandingSubmission, period: str) -> Path:
@@ -157,8 +124,6 @@ class _Follower:
     """The monotonic time of the latest pass without a pending input, or else of the first pass."""
     footerless_row_count: int | None = None
     """The number of selected rows in the latest export, if that had no footer."""
-    next_terms_check_seconds: float = 0.0
-    """The monotonic time from which a wait for a predecessor checks the terms again."""
 
     @property
     def options(self) -> ReadOptions:
@@ -194,14 +159,6 @@ class _Follower:
         """
         is_calendar_period = parse_period(self.period) is not None
         return self.selects_rows or self.selects_file != is_calendar_period
-
-    @property
-    def may_wait(self) -> bool:
-        """Once a period has begun, a later export can drop its rows, or its file can be deleted."""
-        if not (self.selects_rows or self.selects_file):
-            return True
-        dates = parse_period(self.period)
-        return dates is not None and datetime.fromtimestamp(time.time(), UTC).date() < dates[0]
 
     def get_reading_terms(self, approved: SessionSpec) -> SessionSpec:
         affects_reading = self.selects_rows or parse_period(self.period) is not None
@@ -309,11 +266,6 @@ class StandingSubmitter:
         if file is None or file.version == follower.applied_version:
             return
         follower.applied_version = None  # The input may change, so the applied version may come back as new.
-        if follower.may_wait and (record := self._sessions.find_unadmitted_record(session_id)):
-            if time.monotonic() >= follower.next_terms_check_seconds:
-                await self._select_terms(follower)  # Its errors outlast the wait, so they need an alert now.
-                follower.next_terms_check_seconds = time.monotonic() + TERMS_CHECK_INTERVAL_SECONDS
-            check_predecessors(record, self._sessions.list_concurrent_records(session_id), time.time())
         approved = await self._select_terms(follower)
         earlier = self._find_earlier_export(follower)
         try:

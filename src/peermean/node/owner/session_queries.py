@@ -27,7 +27,6 @@ from peermean.node.archive.earlier_result_store import EarlierResultStore
 from peermean.node.archive.session_index import SessionIndex
 from peermean.node.runtime.engines import EngineGroup, RosterEngine
 from peermean.protocol.sessions.outcome import compute_result, render_result
-from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.names import normalize_session_name
@@ -97,15 +96,6 @@ class SessionQueries:
         """See `SessionRecord.is_lost_input_current`."""
         registry = self._find_version(session_id).engine.lifecycle.registry
         return registry.read_required_record(bytes.fromhex(session_id)).is_lost_input_current
-
-    def find_unadmitted_record(self, session_id: str) -> SessionRecord | None:
-        """Return the record of an unfinished session whose history is not fixed yet."""
-        engine, key = self._find_version(session_id).engine, bytes.fromhex(session_id)
-        return None if key in engine.chain.sessions.states else engine.lifecycle.registry.unfinished.get(key)
-
-    def list_concurrent_records(self, session_id: str) -> list[SessionRecord]:
-        """Return the unfinished sessions of the roster version of `session_id`."""
-        return list(self._find_version(session_id).engine.lifecycle.registry.unfinished.values())
 
     def get_submission(self, session_id: str) -> Submission:
         submission = self._find_version(session_id).engine.owner.get_submission(session_id)
