@@ -7,3 +7,6 @@
 - **Open.** The announcement is not automatic (`tests/open_bugs/test_unreplaced_sessions.py`). A fetched refusal does not show whether the organizer had closed the session, or when it ended. An empty disk would repeat closed and long-past sessions, and the other nodes would resubmit to them. That was not built.
 - **Test.** `tests/node/test_lost_session_alerts.py`, on 12 node processes. It fails without the fix.
 - **Cost.** After each lost disk, an old lost session whose period never got a result raises the alert for 24 hours, also if the member had no input.
+
+**A false alert (YG2).** A model that reviewed the fix emptied the disk of a member whose input to the open replacement was committed. The node asked for that input again until the result, because only `has_input` ended the alert.
+A `committed` input now ends it too, and a node without a request of its own awaits a `pending` one. The same test covers it.

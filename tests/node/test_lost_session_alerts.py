@@ -36,6 +36,9 @@ def test_absent_members_with_lost_disks_get_the_alert_until_the_period_has_anoth
         assert list_reasons(clients[ORGANIZER]) == [LOST_SESSION_REASON]
         alliance.submit_costs(session_id)
         assert not any(map(list_reasons, clients))
+        replace_disk(OBSERVER)
+        wait_until(lambda: clients[OBSERVER].get_session(session_id).input_state == "committed")
+        assert not list_reasons(clients[OBSERVER])
         alliance.finish_session(session_id)
         replace_disk(MEMBER)
         clients[MEMBER].wait_for_result(session_id, TIMEOUT_SECONDS)

@@ -94,12 +94,15 @@ class AlertMonitor:
         name = normalize_session_name(session.topic, session.period)
         rows = self._sessions.find_rows(SessionFilter(normalized_name=name))
         sessions = [self._sessions.get_session(row.id.hex()) for row in rows]
-        if any(item.has_input and item.status != "refused" for item in sessions):
+        other_sessions = [item for item in sessions if item.status != "refused"]
+        if any(item.has_input or item.input_state == "committed" for item in other_sessions):
             return None
         if self._has_request(session):
             return LOST_SESSION_REASON
         is_fetching = any(version.is_fetching_sessions for version in self._engines.versions)
-        if is_fetching or any(item.status == "done" for item in sessions):
+        if is_fetching or any(
+            item.status == "done" or item.input_state == "pending" for item in other_sessions
+        ):
             return None
         is_unreplaced = session.organizer == self._engines.own_name and sessions[-1].id == session.id
         return _UNREPLACED_REASON if is_unreplaced else LOST_SESSION_REASON
