@@ -6,3 +6,4 @@
 - **Fix.** If the neighbors find no loss and another group proves the disk old, the owner gets `old-disk`. That group's other verdicts prove nothing, and stay unreported.
 - **Cost.** The warning can follow the node's readiness, because inputs await only the neighbors.
 - **Test.** `test_owner_learns_of_an_old_disk_that_only_the_wide_group_exposes`, with either verdict first.
+- **Side effect (YG3).** The wide group now exposes the file copies of three tests on 16 nodes, so they failed or no longer reached their guards. They use 15 nodes, which have no such group.

@@ -11,3 +11,8 @@
 **A replacement in a later roster version (YA1, YC1).** Two models that tested lost disks found that no node resubmitted if 6 of 12 disks were lost together, or the roster had changed meanwhile.
 The search omitted the lost session, because a joint loss renews the roster. A replacement may now have the same or a later version.
 `test_replacement_under_a_renewed_roster_gets_the_inputs_of_intact_members` fails without that. An input thus follows an amendment, as a standing one does, within the new policy.
+
+**A replacement under a looser policy (YG1).** A model that reviewed that change lowered `contributor_threshold` from 5 to 3 while the session was open, on 12 node processes.
+Every intact node submitted its input under the lower threshold, although no owner had a rule. The specification was equal, but the policy belongs to the roster.
+A session is now no replacement if the lost one's policy is stricter in any setting. The owner gets `not_counted`, and submits again.
+`test_replacement_under_a_lower_contributor_threshold_needs_a_request` fails without that.

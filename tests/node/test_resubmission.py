@@ -7,6 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from peermean.membership.policy import Policy
 from peermean.node.automation.resubmission import Resubmitter
 from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS
 from peermean.node.owner.request_order import RequestOrder
@@ -71,6 +72,22 @@ def test_replacement_under_a_renewed_roster_gets_the_inputs_of_intact_members(tm
         assert result.counted == [alliance.nodes[member].name for member in INTACT_MEMBERS]
 
 
+def test_replacement_under_a_lower_contributor_threshold_needs_a_request(tmp_path):
+    with run_alliance(tmp_path, node_count=12) as alliance:
+        organizer, clients = alliance.clients[0], [alliance.clients[member] for member in INTACT_MEMBERS]
+        alliance.submit_costs(lost_id := alliance.announce_session("van"))
+        alliance.install_version(alliance.assemble_amendment(policy={"contributor_threshold": 3}))
+        for member in LOST_MEMBERS:
+            restore_store(alliance.cluster, alliance.nodes[member], None)
+        (session_id,) = wait_until(lambda: set(list_open_ids(organizer)) - {lost_id})
+        for client in clients:
+            client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        time.sleep(5 * MAINTENANCE_INTERVAL_SECONDS)  # A resubmission would start in the first interval.
+        for client in clients:
+            assert not client.get_session(session_id).has_input
+            wait_until(lambda item=client: "not_counted" in [alert.kind for alert in item.list_alerts()])
+
+
 def test_order_of_the_requests_decides_and_not_that_of_the_sessions(tmp_path):
     with run_alliance(tmp_path, node_count=12) as alliance:
         organizer, current_client, outdated_client = alliance.clients[:3]
@@ -98,12 +115,15 @@ def test_order_of_the_requests_decides_and_not_that_of_the_sessions(tmp_path):
 
 @pytest.mark.parametrize("is_restored_after_refusal", [False, True])
 def test_file_copy_from_before_an_unwitnessed_withdrawal_submits_nothing(tmp_path, is_restored_after_refusal):
-    """No neighbor records a request of a node that has started with 3 of them absent."""
-    with run_alliance(tmp_path, node_count=16) as alliance:
+    """No neighbor records a request of a node that has started with 3 of them absent.
+
+    From 16 members on, the wide group would expose the copy.
+    """
+    with run_alliance(tmp_path, node_count=15) as alliance:
         nodes, clients, member = alliance.nodes, alliance.clients, 5
         node, neighbors = nodes[member], open_directory(nodes[0]).load_latest_roster().neighbors[member]
         absent_nodes = [nodes[index] for index in neighbors[-3:]]
-        lost_members = sorted(set(range(1, 16)) - {member}, key=neighbors.__contains__)[:8]
+        lost_members = sorted(set(range(1, 15)) - {member}, key=neighbors.__contains__)[:8]
         lost_id = alliance.announce_session("van")
         alliance.submit_costs(lost_id)
         kill_nodes([node, *absent_nodes])
@@ -127,12 +147,12 @@ def test_file_copy_from_before_an_unwitnessed_withdrawal_submits_nothing(tmp_pat
         clients[member].wait_for_announcement(session_id, TIMEOUT_SECONDS)
         time.sleep(5 * MAINTENANCE_INTERVAL_SECONDS)  # A resubmission would start in the first interval.
         assert clients[member].get_node().state_loss is None
-        alliance.submit_costs(session_id, [index for index in range(16) if index != member])
+        alliance.submit_costs(session_id, [index for index in range(15) if index != member])
         assert node.name not in alliance.finish_session(session_id).counted
         wait_until(lambda: "not_counted" in [alert.kind for alert in clients[member].list_alerts()])
 
 
-def list_due_sessions(changes=(), versions=(1, 1, 1), requested_ids=("01",)):
+def list_due_sessions(changes=(), versions=(1, 1, 1), requested_ids=("01",), policy=None):
     """Session 02 replaces the lost session 01, and 03 is another finished one of their period."""
     document = create_document("van", closes_at=2_000_000_000)
     documents = {"01": document, "02": document | dict(changes)}
@@ -154,6 +174,7 @@ def list_due_sessions(changes=(), versions=(1, 1, 1), requested_ids=("01",)):
             Mock(id=bytes.fromhex(key), roster_version=info.roster_version) for key, info in infos.items()
         ],
         has_owner_request=requested_ids.__contains__,
+        get_roster=lambda key: Mock(policy=policy if policy and key == "02" else Policy()),
         is_lost_input_current="01".__eq__,
         request_order=request_order,
     )
@@ -179,3 +200,10 @@ def test_only_the_latest_request_of_any_roster_version_is_submitted_again(reques
 @pytest.mark.parametrize("version", [1, 2, 3])
 def test_session_of_an_earlier_roster_version_is_no_replacement(version):
     assert list_due_sessions(versions=(2, version, 1)) == [("02", "01")] * (version >= 2)
+
+
+@pytest.mark.parametrize("setting", ["contributor_threshold", "minimum_inputs"])
+@pytest.mark.parametrize("value", [4, 5, 6])
+def test_replacement_must_not_have_a_looser_policy(setting, value):
+    due_sessions = list_due_sessions(versions=(1, 2, 1), policy=Policy(**{setting: value}))
+    assert due_sessions == [("02", "01")] * (value >= 5)

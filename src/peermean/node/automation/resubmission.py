@@ -16,6 +16,7 @@ from peermean.files.costs.submissions import ParsedFile
 from peermean.node.owner.inputs import AutomaticInput
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
+from peermean.protocol.lineage.restrictions import list_stricter_settings
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.spec import is_same_spec
 from peermean.storage.session_table import SessionFilter
@@ -78,6 +79,9 @@ class Resubmitter:
 
     def _is_replacement(self, session: SessionInfo, earlier: SessionInfo) -> bool:
         if earlier.organizer != session.organizer or earlier.roster_version > session.roster_version:
+            return False
+        policy, earlier_policy = (self._sessions.get_roster(item.id).policy for item in (session, earlier))
+        if list_stricter_settings(policy, earlier_policy):  # The owner consented only to `earlier_policy`.
             return False
         if session.topic in self._standing_topics or not self._sessions.is_lost_input_current(earlier.id):
             return False
