@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from peermean.api.config import load_config
+from peermean.api.documents import SessionListQuery
 from peermean.cli.common import ExitCode
 from peermean.client import Client, SubmissionsError
 from peermean.cluster.processes import Cluster
@@ -399,6 +400,21 @@ def test_suspended_member_keeps_its_earlier_sessions_and_gets_no_later_one(clust
         assert "suspended" in client.wait_for_result(other_id, 60).excluded
         with pytest.raises(NotFoundError):
             client.get_session(later_id)
+
+
+def test_sessions_of_a_suspension_hide_no_earlier_one_from_the_list(cluster, tmp_path):
+    config_file = join_light_member(cluster, tmp_path, "reinstated")
+    earlier_ids = [open_session(cluster, f"before suspension {index}", slice(0)) for index in range(2)]
+    approve_changes(cluster, "--suspend", "reinstated")
+    for index in range(3):
+        open_session(cluster, f"during suspension {index}", slice(0))
+    with Client.from_config(config_file) as client:
+        page = client.get_session_page(SessionListQuery(limit=2))
+        assert {item.id for item in page.sessions} >= set(earlier_ids)
+        approve_changes(cluster, "--reinstate", "reinstated")
+        client.wait_for_announcement(later_id := open_session(cluster, "reinstatement", slice(0)), 30)
+        page = client.get_session_page(SessionListQuery(limit=3))
+        assert {item.id for item in page.sessions} == {*earlier_ids, later_id}
 
 
 def test_stricter_policy_stops_the_inputs_to_an_older_session(cluster):

@@ -154,14 +154,12 @@ class LightGateway:
 
     async def _list_sessions(self, name: str, selection: SessionListQuery) -> light.ListedPage:
         limit = min(selection.limit or light.MAX_LISTED_SESSION_COUNT, light.MAX_LISTED_SESSION_COUNT)
-        page = await self._sessions.get_session_page(msgspec.structs.replace(selection, limit=limit))
-        rosters = self._engines.lineage.rosters
-        sessions = [
-            light.copy_public_state(item)
-            for item in page.sessions
-            if item.roster_version in rosters
-            and rosters[item.roster_version].find_light_index(name) is not None
-        ]
+        rosters = filter(starts_chain, self._engines.lineage.rosters.values())
+        versions = tuple(roster.version for roster in rosters if roster.find_light_index(name) is not None)
+        page = await self._sessions.get_session_page(
+            msgspec.structs.replace(selection, limit=limit), versions
+        )
+        sessions = list(map(light.copy_public_state, page.sessions))
         registries = {item.roster.version: item.engine.lifecycle.registry for item in self._engines.versions}
         ages = {
             item.id: max(time.time() - record.announced_at, 0.0)

@@ -141,14 +141,17 @@ class SessionQueries:
         self._check_loaded()
         return self._index.count_by_status()
 
-    async def get_session_page(self, query: SessionListQuery) -> SessionList:
+    async def get_session_page(
+        self, query: SessionListQuery, roster_versions: tuple[int, ...] | None = None
+    ) -> SessionList:
         """Return the newest `query.limit` matches before `query.cursor`, oldest first.
 
         A cursor is the ID of a page's oldest session, so later announcements do not shift the next pages.
         """
         if query.id_prefix and not self.find_rows(SessionFilter(limit=1, id_prefix=query.id_prefix)):
             self._check_not_fetching(query.id_prefix)
-        selection, sessions = self._create_filter(query), list[SessionInfo]()
+        selection = dataclasses.replace(self._create_filter(query), roster_versions=roster_versions)
+        sessions: list[SessionInfo] = []
         while rows := self.find_rows(selection):
             for row in reversed(rows):
                 if len(sessions) == query.limit:
