@@ -5,10 +5,14 @@ from contextlib import nullcontext
 
 import pytest
 
+from peermean.alliance.member_directory import create_light_member
 from peermean.client import Client
 from peermean.errors import ConflictError, ForbiddenError, NotFoundError
-from tests.alliance.support import create_file
+from peermean.membership.identity import Identity
+from tests.alliance.support import create_file, run_alliance
 from tests.alliance.test_member_access import run_promoted_member
+from tests.alliance.test_periods_across_versions import create_node, run_new_nodes
+from tests.light.test_light_commands import install_latest_roster, join_light_member
 from tests.node.support import TIMEOUT_SECONDS, wait_until
 
 
@@ -57,3 +61,41 @@ def test_withdrawal_from_the_light_directory_frees_the_period_and_only_one_input
         alliance.clients[0].close_session(losing_id)
         wait_until(lambda: alliance.clients[0].get_session(losing_id).is_final)
         assert "too few inputs: 0 of" in alliance.clients[0].get_session(losing_id).reason
+
+
+def test_roster_install_keeps_the_light_key_and_its_noise_secret(tmp_path):
+    with run_promoted_member(tmp_path) as (alliance, _, session_id):
+        noise_secret = Identity.load(key_file := tmp_path / "light" / "member.key").noise_secret
+        shutil.copy(tmp_path / "promoted" / "member.key", key_file.with_name("member.key.next"))
+        config_file = install_latest_roster(alliance.cluster, tmp_path / "light")
+        assert Identity.load(key_file).noise_secret == noise_secret
+        with Client.from_config(config_file) as client:
+            assert not client.withdraw_input(session_id).has_input
+
+
+def move_previous_key(previous_key_file, directory):
+    (directory / "member.key").rename(directory / "member.key.next")
+    shutil.copy(previous_key_file, directory / "member.key")
+
+
+def test_member_that_moves_its_key_keeps_its_noise_secret_in_both_tiers(tmp_path):
+    with run_alliance(tmp_path / "cluster") as alliance:
+        join_light_member(alliance.cluster, tmp_path / "light", "moved")
+        noise_secret = Identity.load(tmp_path / "light" / "member.key").noise_secret
+        node, request = create_node(alliance, tmp_path, "moved")
+        move_previous_key(tmp_path / "light" / "member.key", tmp_path / "moved")
+        roster = alliance.assemble_amendment(updated=[request])
+        with run_new_nodes(roster, [node], alliance.nodes), node.create_client() as client:
+            client.wait_for_announcement(session_id := alliance.announce_session("van"), TIMEOUT_SECONDS)
+            wait_until(lambda: client.submit_file(session_id, create_file(2000)))
+            alliance.submit_costs(session_id)
+            assert "moved" in alliance.finish_session(session_id).counted
+        record = create_light_member(tmp_path / "demoted", Identity.generate("moved"))
+        move_previous_key(tmp_path / "moved" / "member.key", tmp_path / "demoted")
+        alliance.install_version(alliance.assemble_amendment(updated=[record]))
+        with Client.from_config(install_latest_roster(alliance.cluster, tmp_path / "demoted")) as client:
+            client.submit_file(session_id := alliance.announce_session("van", "2027-02"), create_file(2000))
+        alliance.submit_costs(session_id)
+        assert "moved" in alliance.finish_session(session_id).counted
+        for name in ("moved", "demoted"):
+            assert Identity.load(tmp_path / name / "member.key").noise_secret == noise_secret

@@ -161,7 +161,7 @@ class MemberDirectory:
             self._check_founding_approved(roster.draft, roster.document.approvers)
         is_new = install_roster(self.config.roster_directory, roster)
         latest = self.load_latest_roster() or roster
-        adopted_identity = adopt_next_key(self.config.key_file, latest)
+        adopted_identity = adopt_next_key(self.config.key_file, latest, self.identity)
         self.identity = adopted_identity or self.identity
         return Installation(is_new, is_listed(latest, self.identity), adopted_identity is not None)
 
