@@ -4,6 +4,7 @@
 |---|---|
 | [abandoned-announcement](abandoned-announcement.md) | An announcement took effect after its client had left |
 | [absent-member-delays-recovery](absent-member-delays-recovery.md) | One absent member delayed the recovery from lost disks |
+| [absent-member-misses-lost-session](absent-member-misses-lost-session.md) | A member that returned on an empty disk was not told of a lost session |
 | [accumulated-witness-losses](accumulated-witness-losses.md) | An intact member discarded its inputs after three neighbors had lost their disks |
 | [alert-lost-after-restart](alert-lost-after-restart.md) | An alert that ended with a restart was never posted again |
 | [altered-export-verifies](altered-export-verifies.md) | `verify --result` accepted exports that show other figures |
@@ -118,6 +119,7 @@
 | [fetched-roster-approvals](fetched-roster-approvals.md) | `fetch-earlier` did not verify the approvals of later rosters |
 | [fetched-rosters-gap](fetched-rosters-gap.md) | `fetch-earlier --rosters` wrote a chain with gaps |
 | [few-light-members-no-liar](few-light-members-no-liar.md) | With up to 3 light members, a lane opened with 2 full members |
+| [figures-that-stay-steerable](figures-that-stay-steerable.md) | Attempts at three open faults of the figures |
 | [file-copy-takes-forgotten-result](file-copy-takes-forgotten-result.md) | A node on a file copy took a forgotten result from one cheater |
 | [file-copy-without-alert](file-copy-without-alert.md) | A member restored from a file copy was not told of its void input |
 | [first-mean-of-thin-lanes](first-mean-of-thin-lanes.md) | A first mean of 8 carriers had 40% more error than in 0.5.0 |
@@ -153,6 +155,7 @@
 | [identical-empty-replies](identical-empty-replies.md) | Three empty replies let a member be counted twice |
 | [ignored-attributes](ignored-attributes.md) | A removed column was published |
 | [ignored-file-parts](ignored-file-parts.md) | Headings, captions, formats and other columns changed a cost without an error |
+| [ignored-file-without-warning](ignored-file-without-warning.md) | A standing input of 0.4.0 ignored its corrected file without a warning |
 | [implied-statistic-not-offered](implied-statistic-not-offered.md) | A published mean or median was said not to be published |
 | [incomplete-backup-succeeds](incomplete-backup-succeeds.md) | `node backup` exited with 0 although its copy lacked a value |
 | [incomplete-subgroup-check](incomplete-subgroup-check.md) | An allowed PyNaCl accepted fraud proofs against honest dealers |
@@ -171,6 +174,7 @@
 | [lane-shares-fill-uplink](lane-shares-fill-uplink.md) | The third batch of a burst excluded live members on supported uplinks |
 | [large-document-blocks-organizer](large-document-blocks-organizer.md) | The largest session document blocked its organizer for 5 s |
 | [late-announcement-refused](late-announcement-refused.md) | A late intact node's results were refused |
+| [late-backup-contradicts-refusal](late-backup-contradicts-refusal.md) | A backup that returned after a joint restore contradicted the refusal |
 | [late-retries-deal-again](late-retries-deal-again.md) | Retries after a pause made no progress on slow uplinks |
 | [late-row-replaces-stored-rows](late-row-replaces-stored-rows.md) | One late row replaced a waiting rule's stored rows |
 | [late-session-without-quorum](late-session-without-quorum.md) | A session announced just before a removal never ended |
@@ -181,6 +185,7 @@
 | [light-copy-after-amendments](light-copy-after-amendments.md) | A restored light member went unnoticed once its gateways had changed |
 | [light-false-first-version](light-false-first-version.md) | Two gateways could hide a session by claiming to be new |
 | [light-forgotten-result](light-forgotten-result.md) | One gateway could give a light member the result of a refused session |
+| [light-list-needs-founders](light-list-needs-founders.md) | One absent founder stopped a light member's commands |
 | [light-lock-after-joint-restore](light-lock-after-joint-restore.md) | A joint restore locked a light member out of a period |
 | [light-request-to-finished-session](light-request-to-finished-session.md) | One `submit-many` made every later command of a light member crash |
 | [light-session-list](light-session-list.md) | A light member's list omitted sessions, and misdated them |
@@ -213,6 +218,7 @@
 | [margin-of-split-first-means](margin-of-split-first-means.md) | The margin of a first mean missed split markets |
 | [margin-omits-noise-bias](margin-omits-noise-bias.md) | `margin` omitted the bias of cut noise |
 | [margins-count-abstaining-holders](margins-count-abstaining-holders.md) | `alliance status` and `doctor` reported a write quorum that an open session lacked |
+| [member-without-key-blocks-session](member-without-key-blocks-session.md) | A session waited for good for a member that had become light, or had a new key |
 | [membership-check-timeout](membership-check-timeout.md) | A timeout made a member with a replaced key look new |
 | [migrated-member-awaited-again](migrated-member-awaited-again.md) | A session waited 10 minutes for a member that had migrated |
 | [min-period-after-amendment](min-period-after-amendment.md) | A new `min_period_hours` ignored earlier contributions |
@@ -324,13 +330,15 @@
 | [resend-during-adoption](resend-during-adoption.md) | A resent announcement opened a second session during an adoption |
 | [resent-announcement-after-amendment](resent-announcement-after-amendment.md) | An announcement resent after an amendment opened a second session |
 | [restart-gives-final-error](restart-gives-final-error.md) | A read error made a valid announcement answer 413 |
+| [restart-repeats-upgrade-wait](restart-repeats-upgrade-wait.md) | Each restart began the wait for members of 0.4.0 again |
 | [restore-erases-fresh-records](restore-erases-fresh-records.md) | A restored node erased its neighbors' fresh records |
 | [restore-in-superseded-version](restore-in-superseded-version.md) | A restore during a roster change went unreported |
 | [restore-shows-withdrawn-input](restore-shows-withdrawn-input.md) | After a restore, a finished session showed a withdrawn input |
 | [restored-coordinator-named](restored-coordinator-named.md) | A coordinator that had lost its disk was named as a cheater |
+| [restored-light-budget](restored-light-budget.md) | A restored light member exceeded its exposure budget |
 | [restored-node-answers-passes](restored-node-answers-passes.md) | A restored node answered passes after a withdrawal |
 | [restored-withdrawal](restored-withdrawal.md) | A restored node acknowledged the withdrawal of a counted input |
-| [late-backup-contradicts-refusal](late-backup-contradicts-refusal.md) | A backup that returned after a joint restore contradicted the refusal |
+| [resubmission-of-an-earlier-request](resubmission-of-an-earlier-request.md) | A resubmission took the input of the last listed session, and not the last request |
 | [resubmission-revives-withdrawal](resubmission-revives-withdrawal.md) | A resubmission revived a withdrawn input |
 | [results-after-departures](results-after-departures.md) | After a lost disk, the results of a version whose neighbors had left stayed missing |
 | [retries-never-lengthen-timeouts](retries-never-lengthen-timeouts.md) | Retries never lengthened the timeouts |
@@ -350,6 +358,7 @@
 | [rounded-function-minimizer](rounded-function-minimizer.md) | An exact session misplaced the minimizer of a rounded function |
 | [running-copies](running-copies.md) | A running copy of a node can count a withdrawn input, and a clone can vote twice |
 | [running-session-reads-open](running-session-reads-open.md) | A running session reads `open` after a crash (open) |
+| [salvage-loses-repeat-filter](salvage-loses-repeat-filter.md) | A salvaged log lost the repeat filter for good |
 | [salvage-starts-in-mid-log](salvage-starts-in-mid-log.md) | Salvage took a later log record for the snapshot |
 | [saved-options](saved-options.md) | Saved options read the wrong column, period or rows |
 | [schedule-of-version1-session](schedule-of-version1-session.md) | A schedule of a session of 0.1.0 announced sessions that took no input |
@@ -373,6 +382,8 @@
 | [slow-price-solver](slow-price-solver.md) | Joint prices never ended if the solver needed over 4 s |
 | [slow-uplink-retries](slow-uplink-retries.md) | Bursts on slow uplinks needed up to five calls |
 | [snapshot-offers-saturate-uplinks](snapshot-offers-saturate-uplinks.md) | Repeated snapshot offers saturated the uplinks for good |
+| [sole-holder-of-an-outcome](sole-holder-of-an-outcome.md) | A member was counted twice although a running node had the period's result |
+| [solver-fails-on-accepted-sessions](solver-fails-on-accepted-sessions.md) | Accepted sessions ended as `solver_failed` |
 | [split-market-steering](split-market-steering.md) | One member steered the mean of two groups |
 | [sporadic-errors-lose-values](sporadic-errors-lose-values.md) | Sporadic read errors at a start marked intact values as lost |
 | [stale-kernel-cache](stale-kernel-cache.md) | An upgraded node could run the previous release's kernels |
@@ -386,6 +397,7 @@
 | [standing-period-in-progress](standing-period-in-progress.md) | A standing submission had only the first rows of its period |
 | [standing-reports](standing-reports.md) | Reports about standing rules were false |
 | [standing-retries](standing-retries.md) | Standing submissions stalled or stopped retrying |
+| [standing-rule-fixes-old-bands](standing-rule-fixes-old-bands.md) | A standing rule fixed the bands of a whole series (open) |
 | [standing-rule-revives-unwitnessed-withdrawal](standing-rule-revives-unwitnessed-withdrawal.md) | A standing rule revived an unwitnessed withdrawal |
 | [standing-status](standing-status.md) | `node status` omitted what standing submissions had done |
 | [standing-stops-following](standing-stops-following.md) | A standing rule kept a period's first daily export, or submitted an overridden one |
@@ -394,6 +406,7 @@
 | [status-precedes-settling](status-precedes-settling.md) | A correction that followed a `pending` status got 409 |
 | [status-regressions](status-regressions.md) | `delayed` returned to `running`, and `finished_at` moved back |
 | [statuses-during-recovery](statuses-during-recovery.md) | Statuses after a joint restore showed `open` and `none` wrongly |
+| [steered-substitute](steered-substitute.md) | One member steers a later price through a substitute (open) |
 | [stopped-issuer](stopped-issuer.md) | A stopped issuer delayed an acknowledgement by 10 s |
 | [store-never-shrinks](store-never-shrinks.md) | The store kept the size of its largest burst |
 | [stored-rows-after-a-restart](stored-rows-after-a-restart.md) | A start from another working directory discarded a waiting rule's rows |
