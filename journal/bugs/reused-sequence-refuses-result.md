@@ -10,4 +10,4 @@
 - **Test.** `test_second_restore_keeps_a_recovered_result_whose_sequence_number_was_reused` in `tests/faults/test_repeated_losses.py`. Both cases fail without the fix.
 - **Rejected.** Reuse cannot be prevented: an organizer on a file copy looks like a restarted one, and so do its witnesses after a joint restore. A list of all recovered IDs grows with the backups' age.
 - **Cost.** Each decision after a gap has at most 128 IDs per organizer, and usually none. A later fork shows as closed until its member has the recovered outcome.
-  A gap that extends an unconfirmed one counts the slots in between as skipped. If one of those refused an abandoned or interrupted session, a fork of that session never ends. That was found by reading, and has no test.
+  A gap that extends an unconfirmed one counts the slots in between as skipped. If one of those refused a session, a fork of that session never ends. Such a slot can refuse only a session that an earlier protocol version had half opened. That was found by reading, and has no test.

@@ -12,7 +12,7 @@ from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.protocol.chain.slot_skips import SlotSkips
 from peermean.protocol.engine.chain_link import ChainLink
 from peermean.protocol.sessions.outcome_store import OutcomeStore
-from tests.faults.test_forgotten_results import CHEATER, finish_and_restore, restart_on_disk
+from tests.faults.test_forgotten_results import CHEATER, finish_and_restore, get_chain, restart_on_disk
 from tests.protocol.amendments.support import Network
 from tests.protocol.amendments.test_joint_restores import (
     collect_answers,
@@ -105,6 +105,34 @@ def test_only_a_member_with_a_refused_result_has_a_warning(is_result_kept):
     assert {key: [session_id in text for text in items] for key, items in warnings.items()} == (
         {} if is_result_kept else {CHEATER: [True]}
     )
+
+
+def restore_two_generations(members_with_result):
+    """Return the network and the session's ID. The second restore uses backups that the first one omitted."""
+    network = Network(len(MEMBERS))
+    network.submit_inputs(session_id := network.announce_session("first"))
+    backups_before_result = create_backups(network, MEMBERS)
+    network.finish_session(session_id)
+    backups_with_result = create_backups(network, members_with_result)
+    restore_backups(network, backups_before_result)
+    network.wait_until_ended(session_id, MEMBERS)
+    wait_until_recovered(network)
+    run_session(network, "second")
+    restore_backups(network, create_backups(network, MEMBERS) | backups_with_result)
+    network.run_for(30)
+    wait_until_recovered(network)
+    return network, session_id
+
+
+def test_warning_of_a_refused_result_outlasts_a_later_unconfirmed_gap():
+    """The chain has no unconsumed session, so its second gap is never confirmed."""
+    members_with_result = MEMBERS[4:]
+    network, session_id = restore_two_generations(members_with_result)
+    assert get_chain(network, 0).succession.unconfirmed_gap
+    warnings = list_warnings_by_member(network)
+    assert {key: [session_id in text for text in items] for key, items in warnings.items()} == {
+        member: [True] for member in members_with_result
+    }
 
 
 def restore_and_reuse_sequence(network, backups):

@@ -16,7 +16,7 @@ MAX_NAMED_SESSION_COUNT = 5
 class ForgottenResultMonitor:
     def __init__(self) -> None:
         self._skipped_results: dict[tuple[bytes, int], list[SessionRecord]] = {}
-        """By roster ID and resumption slot, so that each confirmed gap costs one scan of the records."""
+        """By roster ID and slot number, so that the records are scanned at most twice per gap."""
 
     def list_warnings(self, engines: Iterable[Engine]) -> list[str]:
         session_ids = [item.session_id.hex() for engine in engines for item in self._iterate_results(engine)]
@@ -34,7 +34,7 @@ class ForgottenResultMonitor:
 
     def _iterate_results(self, engine: Engine) -> Iterator[SessionRecord]:
         """The checkpoint omits the skipped slots, so another slot has consumed a session that it has."""
-        if (gap := engine.chain.succession.gap) is None or not gap.is_confirmed:
+        if (gap := engine.chain.succession.gap) is None:
             return
         for record in self._list_skipped_results(engine, gap):
             if engine.chain.eligibility.is_sequence_consumed(record) and not (
@@ -44,12 +44,15 @@ class ForgottenResultMonitor:
                 yield record
 
     def _list_skipped_results(self, engine: Engine, gap: Gap) -> list[SessionRecord]:
-        if (key := (engine.services.roster.roster_id, gap.slot_number)) not in self._skipped_results:
+        """An unconfirmed gap has ended none of its sessions again, but the earlier gaps may have."""
+        stop_number = gap.slot_number if gap.is_confirmed else gap.first_skipped_number
+        if (key := (engine.services.roster.roster_id, stop_number)) not in self._skipped_results:
             self._skipped_results[key] = [
                 record
                 for record in engine.lifecycle.registry.list_records()
                 if record.refusal is None
                 and record.slot_number is not None
+                and record.slot_number < stop_number
                 and gap.is_skipped(record.slot_number)
             ]
         return self._skipped_results[key]
