@@ -249,13 +249,17 @@ class InputRequests(Component):
         request, own_input = self._requests.get(session_id), self._entry.get_input(session_id)
         is_ambiguous = request is not None and request.is_ambiguous and self._is_pending(session_id)
         may_be_outdated |= own_input.is_superseded
+        is_refused_while_pending = (
+            record.refusal is not None and record.has_input and self._is_pending(session_id)
+        )
         if record.is_counted and (is_ambiguous or (may_be_outdated and record.has_input)):
             candidates = dict(request.earlier_inputs) if request else {}
             if record.has_input:
                 candidates[own_input.certified.digest] = self._submissions.create_savepoint(record)
             self.counted_versions.resolve_input(record, candidates)
-        elif record.refusal is not None and record.has_input and self._is_pending(session_id):
+        elif is_refused_while_pending and not record.is_lost_input_current:
             # The owner would otherwise read the stored request as its input, although it never committed.
+            # A lost session keeps the latest request, which the node submits to its replacement.
             self._submissions.discard_stale_submission(record, stays_readable=False)
             record.has_input = bool(request and request.earlier_inputs)
             self._registry.save_record(record)
