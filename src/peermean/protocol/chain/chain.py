@@ -148,7 +148,14 @@ class Chain:
         self.migration = InputMigration(
             services, registry, submissions, self.inputs, self.sessions.find_session, self.queue_update
         )
-        self.barrier = MigrationBarrier(services, registry, self.sessions, self.migration, self.queue_update)
+        self.barrier = MigrationBarrier(
+            services,
+            registry,
+            self.sessions,
+            self.migration,
+            self.others.find_expelled_mask,
+            self.queue_update,
+        )
         self.decision_listeners: list[Callable[[int, Decision, SlotValue], None]] = []
         """Called with each decision that moves the head."""
         self.update_listeners: list[Callable[[], None]] = []
@@ -320,7 +327,7 @@ class Chain:
         needed_ids = {
             session_id
             for session_id in filter(self._awaits_admission, self._registry.unfinished)
-            if not self.inputs.is_settled(session_id) or session_id in self.barrier.distances
+            if not self.inputs.is_settled(session_id) or session_id in self.barrier.confirmed_ids
         }
         if needed_ids:
             for session_id in filter(
@@ -549,7 +556,7 @@ class Chain:
             self.eligibility,
             self._latest_value,
             self.next_slot_number,
-            self.barrier.distances,
+            self.barrier.confirmed_ids,
         )
 
     def _add_slot(self, number: int) -> Slot:

@@ -168,7 +168,9 @@ class StatusBuilder:
         if state := chain.sessions.states.get(session_id):
             return chain.abstentions.is_session_lost(session_id, state.admission.slot_number)
         gap = chain.succession.gap
-        return bool(gap and session_id in gap.unadmitted_ids and session_id not in chain.barrier.distances)
+        return bool(
+            gap and session_id in gap.unadmitted_ids and session_id not in chain.barrier.confirmed_ids
+        )
 
     def _may_have_forgotten_admission(self, record: SessionRecord) -> bool:
         """Return whether a skipped slot may have admitted the session, and counted this member's input."""
