@@ -126,7 +126,7 @@ A session may be closed before its inputs are migrated, and a frozen holder take
 | **Each member tells its neighbors its distance to the nearest member that is migrating** | Chosen. One frame type, no signature, and the neighbors judge who is absent |
 
 An absent member is [now awaited like a live one](bugs/late-upgrade-omits-input.md). At first it was awaited for 30 s from the admission and [from the close](bugs/upgrade-wait-from-admission.md), or for `grace_seconds` if that is longer. A live one is awaited for 10 minutes, and at least for the absence timeout after the close. So can a cheater be, once per migrated session.
-A new session is never delayed, unless three neighbors report it.
+A new session is never delayed, unless three neighbors report it, or [its organizer signs the barrier](bugs/late-announcement-skips-barrier.md).
 
 The first version ended the barrier as soon as all live members were done, also for an open session. A member that upgraded a minute later then lost its input if the session was closed as soon as its node was ready.
 Starting the count at the close would fix that, but costs 32 hops, and 30 s for a member that has just switched off. So the distances stop 1 below their limit until the close.

@@ -54,7 +54,7 @@ _UNCONFIRMED_PREFIX = "migration-unconfirmed/"
 class MigrationReport(BaseFrame, tag=165, frozen=True):
     distances: dict[bytes, Annotated[int, msgspec.Meta(ge=0, lt=MAX_DISTANCE)]]
     """By session. Any other session has `MAX_DISTANCE`."""
-    signatures: dict[bytes, bytes] = {}
+    signatures: dict[bytes, bytes] = msgspec.field(default_factory=dict)
     """By session in `distances`, its organizer's signature of the barrier."""
     unconfirmed_ids: tuple[bytes, ...] = ()
     """The sessions in `distances` for which the sender has only that signature."""
