@@ -624,8 +624,8 @@ class Chain:
     def _handle_result(
         self, progress: SessionProgress, part: SessionPart | None, certificate: ResultCertificate
     ) -> None:
-        if self.reopening.accept_certificate(
-            certificate, partial(self._handle_result, progress, part, certificate)
+        if progress.session_id in self._registry.unfinished and self.reopening.accept_certificate(
+            progress.session_id, certificate, partial(self._handle_result, progress, part, certificate)
         ):
             self._on_result(progress, part, certificate)
 

@@ -18,6 +18,7 @@ The chain therefore divides the confirmations into rounds (journal/forgotten-res
    It lists them by sequence number, and by ID if an organizer has reused that number.
 """
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Callable
@@ -65,7 +66,8 @@ class GapReopening(Component):
         self._round_started_at_seconds = self._request_at_seconds = math.inf
         self._unchecked_slot_numbers: set[int] = set()
         """Those whose decision this process has got before it had caught up, or had checked its disk."""
-        self._catch_up_jobs: list[Callback] = []
+        self._catch_up_jobs: dict[bytes, list[Callback]] = {}
+        """Per unfinished session, the retries of `accept_certificate`."""
         self._deferred_jobs: dict[bytes, Callback] = {}
         """Per session, the adoption of the evidence that awaits the next round."""
         self._outcome_digests: defaultdict[bytes, dict[int, bytes]] = defaultdict(dict)
@@ -113,7 +115,7 @@ class GapReopening(Component):
         if not (self.check_disk() and self._is_disk_confirmed()):
             self._unchecked_slot_numbers.add(slot_number)
 
-    def accept_certificate(self, certificate: ResultCertificate, retry: Callback) -> bool:
+    def accept_certificate(self, session_id: bytes, certificate: ResultCertificate, retry: Callback) -> bool:
         """Return whether the certificate of an own result run is final. A later round may call `retry`."""
         slot_number = find_slot_number(self.services.roster, certificate.consensus_id)
         if slot_number is None or slot_number not in self._unchecked_slot_numbers:
@@ -123,10 +125,11 @@ class GapReopening(Component):
                 return True
             if self._was_disk_replaced or self.services.rollback_detector.is_ready:
                 return not self._was_disk_replaced
-        self._catch_up_jobs.append(retry)
+        self._catch_up_jobs.setdefault(session_id, []).append(retry)
         return False
 
     def remove_session(self, session_id: bytes) -> None:
+        self._catch_up_jobs.pop(session_id, None)
         self._deferred_jobs.pop(session_id, None)
         self._outcome_digests.pop(session_id, None)
 
@@ -142,8 +145,8 @@ class GapReopening(Component):
 
     def handle_round(self) -> None:
         if self.check_disk() and self._is_disk_confirmed():
-            jobs, self._catch_up_jobs = self._catch_up_jobs, []
-            for job in jobs:
+            jobs, self._catch_up_jobs = self._catch_up_jobs, {}
+            for job in itertools.chain(*jobs.values()):
                 job()
         if self._deferred_jobs and self.services.host.get_monotonic_seconds() >= self._request_at_seconds:
             self._request_round()
