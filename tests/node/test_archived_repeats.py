@@ -5,6 +5,7 @@ import os
 from collections import deque
 from unittest import mock
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -162,7 +163,7 @@ async def commit_writes(store):
     await is_durable.wait()
 
 
-async def damage_log_after_pass(directory, is_first_pass):
+async def damage_log_after_pass(directory, is_first_pass, later_count=20):
     """Return the stored summaries. The log is readable only up to the start of the pass."""
     async with open_store(directory) as store:
         summaries = write_summaries(store, range(2))
@@ -173,7 +174,7 @@ async def damage_log_after_pass(directory, is_first_pass):
         store.write("snapshot", b"")  # The first commit starts a new log.
         await commit_writes(store)
         await archive_summaries(store)
-        for index in range(20):  # These values reuse the pages that the pass has freed.
+        for index in range(later_count):  # These values reuse the pages that the pass has freed.
             await commit_writes(store)
             store.write(f"later/{index}", bytes(1000))
         store.abort()
@@ -193,5 +194,49 @@ def test_log_that_is_salvaged_after_a_pass_loses_no_archived_value(tmp_path):
             await run_archiver_once(store)
             assert_repeats_are_found(store, summaries)
         assert back_up_store(directory, tmp_path / "backup") == []
+
+    asyncio.run(run_test())
+
+
+def damage_value(directory, key):
+    """The log may have a damaged record, before which it must list `key`."""
+    with (directory / DATABASE_FILE_NAME).open("rb") as file:
+        header = store_format.read_headers(file.fileno())[0]
+        log = store_format.read_log(file.fileno(), msgspec.structs.replace(header, durable_log_size=0))
+    for copy in log.index[key].extent.split_copies():
+        flip_bit(directory / DATABASE_FILE_NAME, copy.offset)
+
+
+def test_salvage_that_loses_a_summary_but_no_filter_misses_no_repeat(tmp_path):
+    async def run_test():
+        summaries = await damage_log_after_pass(tmp_path, is_first_pass=False, later_count=1)
+        damage_value(tmp_path, max(summaries))
+        async with open_store(tmp_path) as store:
+            assert store._database.lost_keys == [max(summaries)]
+            await run_archiver_once(store)
+            assert_repeats_are_found(store, summaries)
+            await archive_summaries(store)
+            assert_repeats_are_found(store, summaries)
+            assert store.read(store_format.SALVAGED_KEY) is None
+
+    asyncio.run(run_test())
+
+
+def test_kill_after_a_pass_does_not_replace_a_lost_value_with_its_archived_predecessor(tmp_path):
+    key = "lock/exposure/set/0"
+
+    async def run_test():
+        async with open_store(tmp_path) as store:
+            store.write(key, b"old" * 1000)
+            await archive_summaries(store)
+            store.write(key, b"new" * 1000)
+        damage_value(tmp_path, key)
+        async with open_store(tmp_path) as store:
+            write_summaries(store, range(2))
+            await archive_summaries(store)
+            store.abort()
+        async with open_store(tmp_path) as store:
+            assert store.archive.has_later_commit()
+            assert (store.list_lost_keys(""), store.read(key)) == ([key], None)
 
     asyncio.run(run_test())

@@ -6,7 +6,7 @@ import os
 import shutil
 import tarfile
 from collections.abc import Sequence
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from peermean.documents import sync_directory
@@ -26,6 +26,7 @@ from peermean.storage.store_format import (
     COPY_COUNT,
     GENERATION_KEY,
     LOST_VALUE,
+    SALVAGED_KEY,
     CorruptionError,
     Header,
     StorageError,
@@ -110,6 +111,10 @@ def _replace_with_salvaged_copy(directory: Path) -> bool:
         if not truncate_damaged_log(copy_path):
             return False
         mark_as_backup(work_directory)
+        with closing(Database(work_directory)) as copy:
+            if copy.lost_keys:
+                copy.stage_transaction({SALVAGED_KEY: b""})
+                copy.commit()
         quarantine_database(directory, [DATABASE_FILE_NAME])
         copy_path.replace(path)
         sync_directory(directory)

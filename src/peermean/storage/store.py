@@ -41,6 +41,7 @@ from peermean.storage.database import DATABASE_FILE_NAME, Database
 from peermean.storage.store_format import (
     GENERATION_KEY,
     LAST_CHARACTER,
+    SALVAGED_KEY,
     UNREADABLE_TIMEOUT_SECONDS,
     CorruptionError,
     DamagedValueError,
@@ -144,17 +145,20 @@ class Store:
         self._commit_requests: SimpleQueue[bool] = SimpleQueue()
         """False ends the writer thread."""
         Thread(target=self._run_writer, name="store", daemon=True).start()
-        if self._lost_keys:
-            self._drop_archived_lost_keys()
+        if self.has_recent_key(SALVAGED_KEY):
+            self._recover_archived_values()
 
-    def _drop_archived_lost_keys(self) -> None:
-        """A salvaged log still lists values that a later pass has archived, and whose pages are reused."""
-        with contextlib.suppress(StorageError):  # The remaining keys stay lost.
+    def _recover_archived_values(self) -> None:
+        """A salvaged log still lists values that a later pass has archived, and whose pages are reused.
+
+        They return to the log, which lacks what that pass has written with them, such as a summary's filter.
+        In any other log a lost value is damaged, and the archive may have an earlier one.
+        """
+        with contextlib.suppress(StorageError):  # The remaining keys stay lost until the next start.
             for key in sorted(self._lost_keys) if self.archive.has_later_commit() else ():
-                if self.archive.read_value(key) is not None:
-                    self._lost_keys.remove(key)
-                    self._delete_recent_key(key)
-                    self._start_checkpoint_timer()
+                if (value := self.archive.read_value(key)) is not None:
+                    self.write(key, value)
+            self._delete_recent_key(SALVAGED_KEY)
 
     def abort(self) -> None:
         """Discard the queued batch, which holds all writes of the running callback, and every later one."""

@@ -32,6 +32,8 @@ FORMAT_VERSION = 5
 ARCHIVE_FILE_NAMES = ("archive.db", "archive-mirror.db")
 GENERATION_KEY = "store/archive-generation"
 """The log has it once the archive has had a commit."""
+SALVAGED_KEY = "store/salvaged"
+"""Present from the truncation of a damaged log until its lost values are recovered from the archive."""
 LAST_CHARACTER = "\U0010ffff"
 COPY_COUNT = 2
 MAX_STRIPE_COUNT = 8
