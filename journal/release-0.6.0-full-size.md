@@ -29,7 +29,7 @@ At f2ddbab2, on 16 virtual machines of 8 cores, with `--seed 61 --sessions 26 --
 
 *Wrong guess:* that half the usual processors would take twice as long. In 90 s, 103,102 uploads got 5,434 of 40,676 inputs acknowledged, although the manual says that retries succeed. The rate was already that low before the first partition.
 The next wave opened before any result, holders' stores grew to between 100 and 600 MB, and after 205 s the 8 GiB that 62 nodes shared were full. One of 110 sessions had a result, which was right. No node reported an acknowledged input as missing.
-The cause of the low rate is not traced, the run was not repeated, and a recovery from the full disks was not tried.
+The low rate [is traced on fewer nodes](bugs/overloaded-retries.md), where the early rate is also explained. The run was not repeated, and a recovery from the full disks was not tried.
 
 13 nodes logged a traceback after their SIGTERM. The main cause [is fixed](bugs/write-to-closed-transport.md). An `InvalidStateError` in aiohttp's shutdown is not.
 
