@@ -251,3 +251,47 @@ def test_loss_is_reported_once_although_three_witnesses_never_return(simulation,
     assert not get_owner(simulation).is_ready
     start_members(simulation, neighbors[-3:])
     assert not close_and_check_counted(session)
+
+
+def lose_disks_with_two_neighbors(simulation, disk):
+    """Restart `MEMBER` on `disk` while two neighbors lose theirs and a third stops. Return the third."""
+    *emptied_members, absent_member = simulation.roster.neighbors[MEMBER][-3:]
+    for member in (MEMBER, absent_member, *emptied_members):
+        simulation.crash(member)
+    for member in emptied_members:
+        replace_disk(simulation, member, {})
+    replace_disk(simulation, MEMBER, disk)
+    return absent_member
+
+
+@pytest.mark.parametrize("is_disk_empty", [False, True])
+def test_open_session_does_not_prolong_the_check_of_an_exposed_disk(simulation, is_disk_empty):
+    backup = dict(simulation.nodes[MEMBER].disk)
+    session = FreightSession(simulation, dense=True)
+    simulation.run_for(3)
+    lose_disks_with_two_neighbors(simulation, {} if is_disk_empty else backup)
+    simulation.run_for(LATE_SECONDS)
+    assert get_owner(simulation).is_ready
+    engine = simulation.nodes[MEMBER].engine
+    admission = engine.chain.sessions.states[bytes.fromhex(session.id)].admission
+    assert engine.services.rollback_detector.is_state_lost(admission.slot_number)
+
+    new_session = FreightSession(simulation, 1, dense=True)
+    new_session.close()
+    assert MEMBER in new_session.list_counted(new_session.wait_for_result(simulation.list_live_members()))
+    simulation.start_withdrawal(MEMBER, session.id)  # It stays pending: only 8 of 12 holders can answer.
+    simulation.run_for(30)
+    session.close()
+    assert MEMBER not in session.list_counted(session.wait_for_result(simulation.list_live_members()))
+
+
+def test_open_disk_check_names_the_absent_neighbor(simulation):
+    session = FreightSession(simulation, dense=True)
+    absent_member = lose_disks_with_two_neighbors(simulation, {})
+    simulation.run_for(10)
+    with pytest.raises(
+        UnavailableError, match=f"answer from {simulation.roster.members[absent_member].name};"
+    ):
+        get_owner(simulation).withdraw_input(session.id)
+    start_members(simulation, [absent_member])
+    assert get_owner(simulation).describe_open_disk_check() is None

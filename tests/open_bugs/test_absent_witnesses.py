@@ -5,10 +5,12 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from peermean.errors import ConflictError
+from peermean.protocol.core.timeouts import OUTAGE_SECONDS
 from peermean.protocol.lineage.summaries import SUMMARY_PREFIX
 from peermean.protocol.sessions.outcome_store import OUTCOME_PREFIX
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.scenario import FreightSession
+from tests.faults.test_recovery import replace_disk
 from tests.faults.test_stale_inputs import change_input
 from tests.open_bugs.support import create_simulation, parametrize_trigger, wait_for_status
 from tests.protocol.amendments.support import NEW_POLICY, Network
@@ -46,6 +48,22 @@ def test_withdrawal_frees_its_period_while_neighbors_are_absent(absent_count):
     with suppress(ConflictError):
         simulation.submit(MEMBER, second_id, session.market.get_submission(MEMBER))
     assert simulation.nodes[MEMBER].engine.owner.get_status(second_id).has_input
+
+
+@parametrize_trigger("absent_count", 1, 2, "4 answers can neither confirm the disk nor show that none will")
+def test_intact_node_takes_a_withdrawal_although_neighbors_are_emptied_and_absent(absent_count):
+    simulation = create_simulation()
+    FreightSession(simulation, dense=True)
+    simulation.run_for(3)
+    neighbors = simulation.roster.neighbors[MEMBER]
+    emptied_members, absent_members = neighbors[-2:], neighbors[1 : 1 + absent_count]
+    for member in (MEMBER, *emptied_members, *absent_members):
+        simulation.crash(member)
+    for member in emptied_members:
+        replace_disk(simulation, member, {})
+    simulation.restart(MEMBER)
+    simulation.run_for(2 * OUTAGE_SECONDS)
+    assert simulation.nodes[MEMBER].engine.owner.accepts_submissions
 
 
 @parametrize_trigger("absent_members", [], [MEMBER], "a member that is not expelled may have the outcome")

@@ -3,6 +3,7 @@
 from contextlib import suppress
 
 from peermean.errors import ConflictError
+from peermean.protocol.chain.chain import _get_decision_key
 from peermean.protocol.sessions.catch_up import CatchUp
 from peermean.testing.checked_network import CheckedNetwork
 from tests.faults.test_slot_skips import ABSENT_MEMBER, lose_disks_in_undecided_slot
@@ -80,6 +81,26 @@ def test_session_ends_although_backups_are_restored_just_after_its_manifest(rest
     for member in backups:
         network.restart(member)
     network.run_for(120)
+    assert network.find_status(0, session_id).is_final, network.find_status(0, session_id).reason
+
+
+@parametrize_trigger("is_manifest_stored", False, True, "the others adopt a manifest whose shares they lack")
+def test_session_ends_after_a_joint_restore_although_an_intact_member_missed_its_result(is_manifest_stored):
+    network = Network()
+    session_id = network.announce_session("first")
+    backups = create_backups(network, RESTORED_MEMBERS)
+    network.submit_inputs(session_id)
+    network.close_session(session_id)
+    chain, disk = network.get_member(INTACT_MEMBER).engines[0].chain, network.nodes[INTACT_MEMBER].disk
+    network.run_until(lambda: chain.find_slot(bytes.fromhex(session_id)), step_seconds=0.0005)
+    if is_manifest_stored:
+        key_suffix = _get_decision_key(chain.find_slot(bytes.fromhex(session_id)).number)
+        network.run_until(lambda: any(key.endswith(key_suffix) for key in disk), step_seconds=0.0005)
+    network.crash(INTACT_MEMBER)
+    network.run_until(lambda: network.find_status(0, session_id).status == "done")
+    restore_backups(network, backups)
+    network.restart(INTACT_MEMBER)
+    network.run_for(100)
     assert network.find_status(0, session_id).is_final, network.find_status(0, session_id).reason
 
 

@@ -184,7 +184,8 @@ class Node:
             f"two nodes have run with the key of {name} in the last minute" for name in duplicate_names
         ]
         errors = [self._archiver.error, *(webhook.error for webhook in self.webhooks)]
-        errors.append(current.engine.describe_stall() if current else None)
+        if current:
+            errors += [current.engine.describe_stall(), current.engine.owner.describe_open_disk_check()]
         errors += [self.clock.describe_wrong_clock(), *self.passes.errors.values()]
         # A standing input's stored notice can equal the error of its latest pass.
         messages = (render_message(text, shows_own_costs) for text in self._automation.errors.values())

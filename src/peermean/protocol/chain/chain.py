@@ -211,11 +211,15 @@ class Chain:
 
     @property
     def unfinished_slot_number(self) -> int:
-        """A holder acts under the slot of a session's admission until the outcome."""
+        """The first slot that is undecided, or has consumed a session without an outcome."""
         slots = set(self.slots.values()).difference(self._list_released_slots())
-        numbers = [slot.number for slot in slots if not self._is_slot_finished(slot)]
+        return min(slot.number for slot in slots if not self._is_slot_finished(slot))
+
+    @property
+    def admission_slot_number(self) -> int:
+        """The first slot that has admitted an unfinished session, or else the head."""
         states = (state for key, state in self.sessions.states.items() if key in self._registry.unfinished)
-        return min([*numbers, *(state.admission.slot_number for state in states)])
+        return min((state.admission.slot_number for state in states), default=self.head.number)
 
     @property
     def has_reached_lost_slot(self) -> bool:

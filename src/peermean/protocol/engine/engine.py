@@ -164,6 +164,7 @@ class Engine(Runtime):
             detector.abandon_check(
                 begun_slot_number,
                 self.chain.unfinished_slot_number,
+                self.chain.admission_slot_number,
                 self.lifecycle.repair.has_unchecked_inputs,
                 self.services.rollback_detector.is_jointly_restored,
             )

@@ -219,7 +219,7 @@ class OwnerInputs(OwnerQueries):
     def _check_submission_allowed(self, record: SessionRecord) -> None:
         """On an old disk, a session can look open although it has counted an earlier input."""
         if not self.accepts_submissions or self.is_period_unchecked(record.session_id.hex()):
-            raise UnavailableError(NOT_READY_MESSAGE)
+            raise UnavailableError(self.describe_open_disk_check() or NOT_READY_MESSAGE)
         if not self._is_input_mutable(record) and self._lifecycle.repair.is_input_unchecked(record):
             raise UnavailableError(NOT_READY_MESSAGE)
         self._lifecycle.confirm_outdated_sessions([record])

@@ -7,6 +7,7 @@ from peermean.errors import (
     NotFoundError,
     UnavailableError,
 )
+from peermean.protocol.core.quorum import format_member_names
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.status import StatusBuilder
 from peermean.protocol.register.versions import NO_VERSION, Version
@@ -67,6 +68,16 @@ class OwnerQueries:
     def _is_exempt_from_checks(self) -> bool:
         """A version's first process has lost nothing. The registers order any request of a running copy."""
         return self._services.vote_witnesses.is_first_process
+
+    def describe_open_disk_check(self) -> str | None:
+        """Return which neighbors to start, if this node takes no request for lack of their answers."""
+        witnesses = self._services.rollback_detector.list_awaited_witnesses()
+        if not witnesses or self.accepts_submissions:
+            return None
+        return (
+            "this node has not caught up with its neighbors since it started, because the check of its disk "
+            f"has no answer from {format_member_names(self._roster, witnesses)}; start those nodes, and retry"
+        )
 
     def add_status_listener(self, listener: Callable[[str], None]) -> None:
         """Call `listener` with a session's ID when it is announced, closed or finished."""

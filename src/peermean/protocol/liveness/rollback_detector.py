@@ -38,6 +38,8 @@ that bound. This is sound unless an earlier process acted in a slot that is unkn
    the check only once every slot up to it has ended, and no unfinished session has an input from before the
    start. It thus acts in a subset of the slots of rule 3, and never on an unchecked input. The verdict on the
    disk stays open in `unconfirmed_starts`, and a witness gets no new record before it has answered.
+   A holder acts under a session's admission slot until the outcome, so that slot ends only then, unless an
+   answer has proven a loss. Such a holder would never report in those sessions (`entry.stale_sessions`).
 
 With at most F cheaters and lost disks, the other g - F witnesses satisfy rule 1 when they return, so an
 intact member loses neither a vote nor an input, however late that is.
@@ -252,6 +254,12 @@ class RollbackDetector:
     def may_have_handed_over(self) -> bool:
         return self._progress.may_have_handed_over
 
+    def list_awaited_witnesses(self) -> list[int]:
+        """Return those that have had the time to answer the first check, while that is open."""
+        if self.is_ready or not self.has_settled:
+            return []
+        return [peer for peer in self.witnesses if peer not in self._answers]
+
     def mark_key_replaced(self) -> None:
         self.is_key_replaced = self.is_ready = True
 
@@ -383,10 +391,11 @@ class RollbackDetector:
         self,
         begun_slot_number: int,
         unfinished_slot_number: int,
+        admission_slot_number: int,
         has_unchecked_inputs: bool,
         is_jointly_restored: bool = False,
     ) -> None:
-        """Apply rules 2 to 4. The numbers are those of the last begun and the first unfinished slot."""
+        """Apply rules 2 to 4. The numbers are those of the last begun slot, and of `Chain`'s properties."""
         if self.is_checked or len(self._answers) < self._read_count:
             return
         is_final = (
@@ -398,7 +407,10 @@ class RollbackDetector:
             return
         if self._begun_slot_number is None:
             self._begun_slot_number = begun_slot_number
-        has_valid_inputs = has_unchecked_inputs and not self._is_behind(self._list_reported_progress())
+        reported = self._list_reported_progress()
+        has_valid_inputs = has_unchecked_inputs and not self._is_behind(reported)
+        if not self._is_loss_proven(reported):
+            unfinished_slot_number = min(unfinished_slot_number, admission_slot_number)
         if is_final or (unfinished_slot_number > self._begun_slot_number and not has_valid_inputs):
             self._finish_check(self._begun_slot_number)
 
@@ -436,6 +448,10 @@ class RollbackDetector:
     def _is_behind(self, reported: list[Progress]) -> bool:
         return not self._has_own_record or any(answer.is_later_than(self._progress) for answer in reported)
 
+    def _is_loss_proven(self, reported: list[Progress]) -> bool:
+        """A roster version that the member has never run also lacks an own record, and has lost nothing."""
+        return self._is_behind(reported) and any(answer.counter for answer in reported)
+
     def _is_verdict_awaited(self, peer: int) -> bool:
         return self.is_unconfirmed and peer not in self._answers
 
@@ -462,8 +478,7 @@ class RollbackDetector:
         if self.is_superseded:
             return
         was_unconfirmed, has_reported_loss = self.is_unconfirmed, self.loss_cause is not None
-        # A roster version that the member has never run also lacks an own record, and has lost nothing.
-        if is_behind and any(answer.counter for answer in reported):
+        if self._is_loss_proven(reported):
             self._set_proven_loss()
         elif not (self.is_first_process or self._is_conclusive(self._input_answers)):
             self._unconfirmed_starts.add_start(progress, self._epoch.value, self._is_restored)
