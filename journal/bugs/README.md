@@ -255,6 +255,7 @@
 | [outcome-resends](outcome-resends.md) | A returning member received each missed outcome many times |
 | [overlapping-pauses-excluded](overlapping-pauses-excluded.md) | Pauses in turn excluded a member, although each was shorter than the grace period |
 | [overlapping-withdrawals](overlapping-withdrawals.md) | A withdrawal was acknowledged while a second one kept its period locked |
+| [overloaded-retries](overloaded-retries.md) | Retries of an overloaded burst discard work (open) |
 | [oversized-announcement](oversized-announcement.md) | An announcement above 16 MiB blocked its organizer |
 | [oversized-batch](oversized-batch.md) | Small sessions formed a batch that could not be dealt |
 | [oversized-outcome](oversized-outcome.md) | An outcome above 16 MiB could never be fetched |
