@@ -1,6 +1,9 @@
 """After a joint restore a session awaits each member that has a node, under any key, and no other."""
 
+import pytest
+
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON
+from peermean.protocol.lineage.lineage import Lineage
 from tests.protocol.amendments.support import MEMBERS, Network
 from tests.protocol.amendments.test_joint_restores import collect_answers, create_backups, restore_backups
 
@@ -70,3 +73,28 @@ def test_member_whose_key_was_replaced_after_the_result_fetches_the_version_and_
     network.restart(MEMBER)
     network.wait_until_ended(session_id, OTHERS)
     assert collect_answers(network, session_id, OTHERS) == {("refused", LOST_SESSION_REASON)}
+
+
+@pytest.mark.parametrize("absence_seconds", [0, 60])
+def test_member_with_a_replaced_key_supplies_its_result_from_fetch_earlier(monkeypatch, absence_seconds):
+    network, session_id = open_session()
+    backups = create_backups(network, OTHERS)
+    network.finish_session(session_id)
+    outcomes = {
+        bytes.fromhex(session_id): network.get_member(0).get_owner(session_id).get_outcome(session_id)
+    }
+    replace_key(network, MEMBER)
+    network.run_for(30)
+    restore_backups(network, backups)
+    network.run_for(absence_seconds)
+    initialize_lineage = Lineage.__init__
+
+    def initialize_with_results(lineage, identity, *arguments):
+        initialize_lineage(lineage, identity, *arguments)
+        if identity.name == network.get_name(MEMBER):
+            lineage.read_earlier_result = outcomes.get
+
+    monkeypatch.setattr(Lineage, "__init__", initialize_with_results)  # The member restarts once more.
+    network.restart(MEMBER)
+    network.wait_until_ended(session_id, MEMBERS)
+    assert collect_answers(network, session_id) == {("done", None)}

@@ -76,6 +76,7 @@ class EarlierResultExchange:
         for request_type in (RosterRequest, ResultListRequest, ResultRequest):
             engines.peer_requests.handlers[request_type] = self._answer_request
         engines.status_listeners.append(self._remove_own_copy)
+        engines.lineage.read_earlier_result = self._read_own_copy
 
     async def remove_own_copies(self) -> None:
         """Delete the fetched results that the engine of a running version can serve."""
@@ -151,6 +152,10 @@ class EarlierResultExchange:
         rows = self._sessions.find_rows(SessionFilter(roster_versions=(roster.version,)))
         final_ids = (row.id.hex() for row in rows if row.status in ("done", "refused"))
         return {session_id for session_id in final_ids if not self._results.find_session(session_id)}
+
+    def _read_own_copy(self, session_id: bytes) -> bytes | None:
+        hex_id = session_id.hex()
+        return self._results.read_outcome(hex_id) if self._results.has_session(hex_id) else None
 
     def _remove_own_copy(self, session_id: str) -> None:
         """A fetched copy hides the member's own record. It stays until the engine can serve the outcome."""

@@ -11,6 +11,7 @@ skipped slots, and otherwise the lost ones. A member that has a decision or a re
 catch-up, and until then signs another digest than the others. After skipped slots the digest also covers the
 announcement counts and forks: the others may not know that session, and would refuse it on its arrival.
 It covers the unfinished sessions too, so that every member has a result before the gap is confirmed.
+A member that has a result from `fetch-earlier` signs nothing until it has adopted that like a single peer's.
 """
 
 import math
@@ -129,7 +130,8 @@ class LossConfirmations(SignatureFlood):
             self._sessions, self._is_complete, self._changed_at_seconds = sessions, False, now_seconds
         self._update_overdue_sessions(now_seconds >= self._changed_at_seconds + ABSENCE_TIMEOUT_SECONDS)
         self._set_statement(compute_digest("lost sessions", self.services.roster.roster_id, sessions))
-        if sessions.session_ids:
+        has_earlier_result = any(map(self.services.lineage.read_earlier_result, sessions.session_ids))
+        if sessions.session_ids and not has_earlier_result:
             for session_id in filterfalse(self.has_signed, sessions.session_ids):
                 self.services.host.write(_SIGNED_PREFIX + session_id.hex(), b"")
             # A signature ends the acceptance of results, so those that are still spreading get time.

@@ -269,6 +269,19 @@ class SessionLifecycle:
             self._services.counters["fetched_outcomes"] += 1
             self._run_session_job(record.session_id, partial(self._finish_session, record, verified, None))
 
+    def _adopt_earlier_results(self) -> None:
+        """One from `fetch-earlier` may be a cheater's, so it counts as the offer of a single peer."""
+        services = self._services
+        for session_id in self.chain.loss_confirmations.session_ids:
+            encoded = services.lineage.read_earlier_result(session_id)
+            if encoded and not is_frozen_outcome(encoded):
+                verified = verify_outcome(services.roster, encoded)
+                store_outcome = partial(self._store_fetched_outcome, verified)
+                if verified.outcome and self.chain.reopening.accept_outcome(
+                    services.own_index, verified.outcome, store_outcome
+                ):
+                    store_outcome()
+
     def _restore_outcome(self, verified: VerifiedOutcome) -> None:
         is_unsettled = verified.session_id in self.outcomes.missing_ids
         self.outcomes.write_whole_outcome(verified)
@@ -336,6 +349,7 @@ class SessionLifecycle:
             self.outcome_poll.handle_round,
             self.history_scheduler.resume_histories,  # An outcome may have been damaged at the start.
             self._sign_closes_again,
+            self._adopt_earlier_results,
         )
         for index, step in enumerate(steps):
             scope = "maintenance", (self._services.roster.roster_id, index)

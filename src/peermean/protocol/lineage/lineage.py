@@ -86,6 +86,8 @@ class Lineage:
         """Called when `rosters`, `candidates` or `sealed_ids` has changed."""
         self.starts_engines = False
         """Whether an added version gets its engine. A single engine cannot renew its chain."""
+        self.read_earlier_result: Callable[[bytes], bytes | None] = lambda _: None
+        """Returns a session's outcome from `fetch-earlier`, which no engine has. A node replaces it."""
         self._identity = identity
         self._store_roster = store_roster
         self._chain_versions: list[int] = []
