@@ -43,7 +43,7 @@ def fetch_version(monkeypatch, outcomes, delay_seconds=0):
     def verify_outcome(roster, outcome):
         if not outcome:
             raise ProtocolViolationError("the outcome is empty")
-        return Mock(session_id=outcome, refusal=None)
+        return Mock(session_id=outcome, refusal=None, outcome=None)
 
     monkeypatch.setattr(earlier_results, "verify_outcome", verify_outcome)
     monkeypatch.setattr(EarlierResultExchange, "_store_result", Mock())
