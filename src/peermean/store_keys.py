@@ -59,7 +59,7 @@ RECORD_KINDS = {
     "register/": RecordKind(LossAction.DELEGATE),
     "entry/shares/record/": _SHARING_KIND._replace(is_commit_deferrable=True),
     "entry/(?:shares|offsets|lane-masks|floor)/": _SHARING_KIND,
-    "snapshot/list/|repair/": RecordKind(LossAction.DELETE, is_replaceable=True),
+    "snapshot/list/|repair/|entry/refused-withdrawals/": RecordKind(LossAction.DELETE, is_replaceable=True),
     "submission/|lock/|counted-versions/|liars$": RecordKind(LossAction.DELEGATE),
     # A burst writes and reads these between its close and its results.
     "(?:un)?finished/": RecordKind(max_inline_size=4 * MAX_INLINE_SIZE),

@@ -3,6 +3,8 @@
 import shutil
 import time
 
+import pytest
+
 from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS
 from tests.alliance.support import STANDING_TOPIC, run_alliance
 from tests.alliance.test_live_changes import kill_nodes, open_directory
@@ -12,7 +14,7 @@ from tests.node.test_consent import has_warning
 MEMBER = 5
 
 
-def has_input_after_restore(directory, absent_count, is_restored_after_refusal):
+def has_input_after_restore(directory, absent_count, is_restored_after_refusal, withdraws=True):
     """Return whether the standing rule submits to the session that follows a cancelled one.
 
     From 16 members on, the wide group would expose the copy.
@@ -25,9 +27,10 @@ def has_input_after_restore(directory, absent_count, is_restored_after_refusal):
         wait_until(lambda: client.get_session(first_id).input_state == "committed")
         kill_nodes([node, *absent_nodes])
         copy_directory = shutil.copytree(node.state_directory, directory / "copy")
-        alliance.cluster.start([node.name])
-        wait_until(lambda: client.withdraw_input(first_id) or True)
-        kill_nodes([node])
+        if withdraws:
+            alliance.cluster.start([node.name])
+            wait_until(lambda: client.withdraw_input(first_id) or True)
+            kill_nodes([node])
         shutil.rmtree(node.state_directory)
         shutil.copytree(copy_directory, node.state_directory)
         alliance.cluster.start([item.name for item in alliance.nodes if item.name != node.name])
@@ -45,3 +48,12 @@ def has_input_after_restore(directory, absent_count, is_restored_after_refusal):
 
 def test_standing_rule_omits_a_period_whose_holders_have_shown_a_later_request(tmp_path):
     assert not has_input_after_restore(tmp_path, absent_count=3, is_restored_after_refusal=False)
+
+
+@pytest.mark.parametrize("absent_count", [0, 3])
+def test_standing_rule_omits_a_period_that_was_withdrawn_after_the_copy(tmp_path, absent_count):
+    assert not has_input_after_restore(tmp_path, absent_count, is_restored_after_refusal=True)
+
+
+def test_standing_rule_of_a_node_that_missed_the_cancellation_submits_without_a_withdrawal(tmp_path):
+    assert has_input_after_restore(tmp_path, absent_count=3, is_restored_after_refusal=True, withdraws=False)

@@ -28,6 +28,7 @@ from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.node.lookups.endorsements import Endorsements
 from peermean.node.lookups.period_lookup import PeriodLookup
+from peermean.node.lookups.withdrawal_poll import WithdrawalPoll
 from peermean.node.owner.consent import ConsentStore
 from peermean.node.owner.request_order import RequestOrder
 from peermean.node.owner.session_queries import SessionQueries
@@ -93,6 +94,7 @@ class InputService(SessionQueries):
         commit atomically with either."""
         self._consent = ConsentStore(store, self._find_withdrawn_session)
         self._state_loss = StateLossTracker(store)
+        self._withdrawals = WithdrawalPoll(engines)
         self._endorsements = Endorsements(engines)
         self._applied_arrival_times: dict[bytes, int] = {}
         engines.loss_listeners.append(self._handle_loss)
@@ -176,7 +178,14 @@ class InputService(SessionQueries):
         standing = StandingRequest(summary, automatic.max_repeats)
         indexes = find_unchanged_lanes(automatic.approved, spec)
         parsed = ParsedFile(project_submission(parsed.submission, indexes), parsed.report)
+        refused_ids = self._list_unverified_refusals(session_id)
+        if refused_ids:
+            self._check_not_withdrawn(spec)  # A known loss of state needs no poll.
+        for refused_id in refused_ids:
+            await self._verify_refusal(refused_id, session_id)
         await self._prepare_locks(session_id, parsed.submission, False, standing)
+        if set(self._list_unverified_refusals(session_id)).difference(refused_ids):
+            raise UnavailableError("another session of this topic and period has just been refused; retry")
         request = InputRequest(None, partial(self._check_not_withdrawn, spec))
         receipt = self._store_input(session_id, parsed, False, request, standing)
         automatic.on_stored(parsed.submission)
@@ -419,6 +428,29 @@ class InputService(SessionQueries):
                         f"it is paused because this node lost state, and the input to session {row.id.hex()} "
                         "of this topic and period may have been withdrawn; submit yourself to be counted"
                     )
+
+    def _list_unverified_refusals(self, session_id: str) -> list[str]:
+        """Before a first input, return the period's refused sessions whose withdrawal this disk may lack."""
+        spec, refused_ids = self.get_spec(session_id), []
+        query = SessionFilter(normalized_name=normalize_session_name(spec.topic, spec.period))
+        for row in () if self.has_owner_request(session_id) else self.find_rows(query):
+            with contextlib.suppress(NotFoundError):  # A fetched result has no engine.
+                record = self._find_version(row.id.hex()).engine.lifecycle.registry.read_required_record(
+                    row.id
+                )
+                if record.refusal and not (record.is_lost_input_current or self.is_withdrawn(row.id.hex())):
+                    refused_ids.append(row.id.hex())
+        return refused_ids
+
+    async def _verify_refusal(self, refused_id: str, session_id: str) -> None:
+        """The holders of another roster version may have left, so their quorum is not required."""
+        version = self._find_version(refused_id)
+        needs_quorum = version is self._find_version(session_id)
+        if await self._withdrawals.has_withdrawal(version, bytes.fromhex(refused_id), needs_quorum):
+            raise ConflictError(
+                f"it is paused because this node's store lacks your withdrawal from session {refused_id} "
+                "of this topic and period; submit yourself to be counted"
+            )
 
     def _may_precede_loss(self, session_id: str) -> bool:
         version = self._find_version(session_id)

@@ -73,6 +73,12 @@ class EmptyRegisterRequest(_Message, tag=7, frozen=True):
     session_id: bytes
 
 
+class WithdrawalRequest(_Message, tag=8, frozen=True):
+    """The reply is the entry of the sender's withdrawal from the refused session, or empty without one."""
+
+    session_id: bytes
+
+
 Request = (
     SubmissionRequest
     | RosterRequest
@@ -82,6 +88,7 @@ Request = (
     | EndorsementRequest
     | StatusRequest
     | EmptyRegisterRequest
+    | WithdrawalRequest
 )
 
 

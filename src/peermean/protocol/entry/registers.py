@@ -6,6 +6,7 @@ from functools import partial
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.components.session import AdmittedSession
+from peermean.protocol.core.frames import encode
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
 from peermean.protocol.entry.context import EntryContext, RefusalError
 from peermean.protocol.entry.frames import (
@@ -33,6 +34,8 @@ WITNESS_DELAY_SECONDS = IDLE_ROUND_SECONDS
 """The witnesses get a first write at once, without being awaited, and later ones at this interval."""
 _UNVERIFIED_KEY = "entry/unverified-slots"
 """After an unverified disk: the first slot that this member has seen proposed since. Empty until then."""
+_WITHDRAWAL_PREFIX = "entry/refused-withdrawals/"
+"""Per refused session and full member, the entry of the withdrawal that this holder had registered."""
 
 
 class Registers:
@@ -86,6 +89,19 @@ class Registers:
             if is_open and not self._services.rollback_detector.is_ready:
                 self._unchecked_ids.add(session.session_id)
         self._join_session(session)
+
+    def save_withdrawals(self, session_id: bytes) -> None:
+        """Call it at a refusal, before `finish_session` deletes the registers."""
+        for holder in self.holders.values():
+            is_open = session_id in holder.list_sessions()
+            for member, version in holder.get_registers(session_id).list_registered() if is_open else ():
+                if version.is_withdrawal and not self._context.roster.is_light(member):
+                    key = f"{_WITHDRAWAL_PREFIX}{session_id.hex()}/{member}"
+                    self._services.host.write(key, encode(holder.find_entry(version)))
+
+    def read_withdrawal(self, session_id: bytes, member: int) -> bytes:
+        """Return the encoded entry that `save_withdrawals` has kept, or empty bytes."""
+        return self._services.host.read(f"{_WITHDRAWAL_PREFIX}{session_id.hex()}/{member}") or b""
 
     def finish_session(self, session_id: bytes) -> None:
         self._witnessed.pop(session_id, None)
