@@ -8,3 +8,4 @@
 - **What remains.** No running full member has the result, or all that have it answer after 5 s. The expected failure now deletes the outcomes too. A summary that omits the session, as after an amendment with files whose old version keeps its quorum, is still believed.
 - **Test.** The last one in `tests/alliance/test_last_earlier_neighbors.py`, which fails without the fix.
 - **Cost.** In that state only: one request to each full member per period, and 5 s more for a first input while one is down. A false report can add the timeouts of its downloads.
+- **Measured by a reviewing model (YG4),** on 14 to 16 node processes with one non-neighbor down. Without a summary, each first input of a replaced key took 5.1 s, and 40 concurrent ones 5.7 s. A new member's inputs and a correction took 0.1 s. Right after an amendment with files, one input of a node with an earlier loss of state took 5 s, and its next ones at most 0.2 s.
