@@ -96,6 +96,7 @@
 | [exact-center](exact-center.md) | One liar in an exact period got the next period withheld |
 | [example-price-withheld-by-chance](example-price-withheld-by-chance.md) | An example's price was withheld by chance |
 | [example-with-withheld-price](example-with-withheld-price.md) | An example crashed on a withheld price |
+| [expelled-member-awaited-for-migration](expelled-member-awaited-for-migration.md) | A session of 0.4.0 waited 10 minutes for an expelled member |
 | [expelled-member-counted](expelled-member-counted.md) | A cheating coordinator could count an expelled member |
 | [expelled-member-supplies-result](expelled-member-supplies-result.md) | An expelled member and two cheaters could give a session two answers |
 | [expelled-organizer](expelled-organizer.md) | An expelled organizer kept collecting inputs |
@@ -116,6 +117,7 @@
 | [fetched-copies-hide-own-sessions](fetched-copies-hide-own-sessions.md) | `fetch-earlier` without an own roster file hid the member's sessions |
 | [fetched-forgotten-result](fetched-forgotten-result.md) | `fetch-earlier` took a result that the others had refused |
 | [fetched-legacy-history-rank](fetched-legacy-history-rank.md) | After a lost disk, a late result displaced a later version's history of 0.3.0 |
+| [fetched-result-is-denied](fetched-result-is-denied.md) | A member confirmed that a session had no result, although it had fetched that result |
 | [fetched-roster-approvals](fetched-roster-approvals.md) | `fetch-earlier` did not verify the approvals of later rosters |
 | [fetched-rosters-gap](fetched-rosters-gap.md) | `fetch-earlier --rosters` wrote a chain with gaps |
 | [few-light-members-no-liar](few-light-members-no-liar.md) | With up to 3 light members, a lane opened with 2 full members |
@@ -174,17 +176,20 @@
 | [lane-shares-fill-uplink](lane-shares-fill-uplink.md) | The third batch of a burst excluded live members on supported uplinks |
 | [large-document-blocks-organizer](large-document-blocks-organizer.md) | The largest session document blocked its organizer for 5 s |
 | [late-announcement-refused](late-announcement-refused.md) | A late intact node's results were refused |
+| [late-announcement-skips-barrier](late-announcement-skips-barrier.md) | A session that the old release announced during the upgrade omitted stored inputs |
 | [late-backup-contradicts-refusal](late-backup-contradicts-refusal.md) | A backup that returned after a joint restore contradicted the refusal |
 | [late-retries-deal-again](late-retries-deal-again.md) | Retries after a pause made no progress on slow uplinks |
 | [late-row-replaces-stored-rows](late-row-replaces-stored-rows.md) | One late row replaced a waiting rule's stored rows |
 | [late-session-without-quorum](late-session-without-quorum.md) | A session announced just before a removal never ended |
 | [late-upgrade-omits-input](late-upgrade-omits-input.md) | A closed session omitted the input of a member that upgraded a minute late |
+| [later-archive-hides-loss](later-archive-hides-loss.md) | A value from a later archive escaped the repeat check, or hid damage |
 | [later-history-for-removed-member](later-history-for-removed-member.md) | An expelled member read the means of a later result |
 | [liar-steers-curve-price](liar-steers-curve-price.md) | One liar moved a price from curves to the range's end |
 | [light-answers-differ](light-answers-differ.md) | Answers about an input were false, or differed between a node and a light member |
 | [light-copy-after-amendments](light-copy-after-amendments.md) | A restored light member went unnoticed once its gateways had changed |
 | [light-false-first-version](light-false-first-version.md) | Two gateways could hide a session by claiming to be new |
 | [light-forgotten-result](light-forgotten-result.md) | One gateway could give a light member the result of a refused session |
+| [light-list-after-suspension](light-list-after-suspension.md) | A suspension hid a light member's earlier sessions |
 | [light-list-needs-founders](light-list-needs-founders.md) | One absent founder stopped a light member's commands |
 | [light-lock-after-joint-restore](light-lock-after-joint-restore.md) | A joint restore locked a light member out of a period |
 | [light-request-to-finished-session](light-request-to-finished-session.md) | One `submit-many` made every later command of a light member crash |
@@ -247,6 +252,7 @@
 | [older-legacy-history](older-legacy-history.md) | After a lost disk, an older history of 0.3.0 outranked a newer one |
 | [omitted-outlier](omitted-outlier.md) | The bounds for two liars missed an omitted outlier |
 | [open-date-range](open-date-range.md) | One end of a date range read other periods' loads |
+| [open-session-prolongs-disk-check](open-session-prolongs-disk-check.md) | An open session keeps a node with a lost disk from withdrawing |
 | [operator-errors-name-no-cause](operator-errors-name-no-cause.md) | Errors quoted a token, or named another cause |
 | [operator-messages](operator-messages.md) | Commands omitted alerts and light members |
 | [outbound-only-guest-excluded](outbound-only-guest-excluded.md) | An outbound-only member with 4 absent neighbors was excluded |
@@ -270,6 +276,7 @@
 | [partial-opening-reveals-input](partial-opening-reveals-input.md) | Opening one session of a batch revealed an input to another |
 | [parts-of-loads-and-sheets](parts-of-loads-and-sheets.md) | Parts of a load, a curve or a sheet were lost or counted twice |
 | [pause-exceeds-worker-limit](pause-exceeds-worker-limit.md) | A pause of the node made a valid file or announcement too large |
+| [pending-correction-not-resubmitted](pending-correction-not-resubmitted.md) | A pending correction kept a node from submitting to a lost session's replacement |
 | [period-compared-with-itself](period-compared-with-itself.md) | A period that ran twice was compared with itself |
 | [period-lock-across-versions](period-lock-across-versions.md) | A member was counted twice after an amendment and a lost disk |
 | [period-order-after-lost-disk](period-order-after-lost-disk.md) | Periods without a date were misordered after a lost disk |
@@ -359,6 +366,7 @@
 | [rounded-function-minimizer](rounded-function-minimizer.md) | An exact session misplaced the minimizer of a rounded function |
 | [running-copies](running-copies.md) | A running copy of a node can count a withdrawn input, and a clone can vote twice |
 | [running-session-reads-open](running-session-reads-open.md) | A running session reads `open` after a crash (open) |
+| [running-skipped-slot-is-refused](running-skipped-slot-is-refused.md) | The chain refused a session whose skipped slot was still running |
 | [salvage-loses-repeat-filter](salvage-loses-repeat-filter.md) | A salvaged log lost the repeat filter for good |
 | [salvage-starts-in-mid-log](salvage-starts-in-mid-log.md) | Salvage took a later log record for the snapshot |
 | [saved-options](saved-options.md) | Saved options read the wrong column, period or rows |
@@ -427,6 +435,7 @@
 | [three-cheating-holders](three-cheating-holders.md) | A cheater with three cheating neighbors shifts a sum |
 | [throttle-breaks-loops](throttle-breaks-loops.md) | The throttle made a program's loop of announcements fail |
 | [throttle-stalls-passes](throttle-stalls-passes.md) | The throttle stalled profit sessions |
+| [tier-change-state](tier-change-state.md) | A change between light and full lost the member's private state |
 | [tolerance-ignores-corners](tolerance-ignores-corners.md) | `price_tolerance` missed the optimum of curves with corners |
 | [totals-of-several-rows](totals-of-several-rows.md) | A total of several loads, or one on several rows, counted as a load |
 | [transposed-matrix](transposed-matrix.md) | A pivot table or a grouped header selected the wrong cost |
