@@ -5,6 +5,7 @@ from contextlib import closing
 import msgspec
 import pytest
 
+from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import encode
 from peermean.protocol.liveness.progress_record import Progress
 from peermean.storage.backup import back_up_database
@@ -70,6 +71,34 @@ def test_current_backups_that_are_restored_in_turn_keep_their_inputs():
     for node in simulation.nodes:
         replace_disk(simulation, node.index, node.disk | MARK)
         simulation.run_for(5)
+    session.close()
+    assert session.list_counted(session.wait_for_result(MEMBERS)) == list(MEMBERS)
+
+
+def restore_with_neighbors(neighbor_count):
+    """Return an open session, after `MEMBER` and `neighbor_count` neighbors start on current backups."""
+    simulation = Simulation(len(MEMBERS), seed=1)
+    session = FreightSession(simulation, dense=True)
+    simulation.run_for(5)
+    members = MEMBER, *simulation.roster.neighbors[MEMBER][-neighbor_count:]
+    for member in members:
+        simulation.crash(member)
+    for member in members:
+        replace_disk(simulation, member, simulation.nodes[member].disk | MARK)
+    simulation.run_for(30)
+    return session
+
+
+@pytest.mark.parametrize("neighbor_count", [1, FAULT_BOUND])
+def test_current_backup_keeps_its_input_if_few_neighbors_are_restored_with_it(neighbor_count):
+    session = restore_with_neighbors(neighbor_count)
+    assert session.simulation.nodes[MEMBER].engine.owner.get_status(session.id).has_input
+    session.close()
+    assert session.list_counted(session.wait_for_result(MEMBERS)) == list(MEMBERS)
+
+
+def test_input_counts_although_more_neighbors_are_restored_with_its_member():
+    session = restore_with_neighbors(FAULT_BOUND + 1)
     session.close()
     assert session.list_counted(session.wait_for_result(MEMBERS)) == list(MEMBERS)
 

@@ -8,6 +8,7 @@ import pytest
 from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
 from tests.node.test_consent import has_warning
 from tests.node.test_standing_rules import announce_session, wait_for_input, write_file
+from tests.open_bugs.support import expect_failure
 
 DAY_SECONDS = 86_400
 FILE_TEXT = "lane,cost\nA,1000\n"
@@ -43,7 +44,7 @@ def announce_period(cluster, topic, month):
     return announce_session(cluster, topic, f"2027-0{month}", closes_at=time.time() + month * DAY_SECONDS)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the rule's input has the second session admitted at once")
+@expect_failure("the rule's input has the second session admitted at once")
 def test_session_that_is_announced_ahead_has_its_predecessor_as_history(cluster):
     write_file(cluster, "ahead", FILE_TEXT)
     first_id, second_id = (announce_period(cluster, "ahead", month) for month in (1, 2))
