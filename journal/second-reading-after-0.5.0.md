@@ -116,3 +116,57 @@ This part is model-made, by a model that did not write 9db4155e. It ran both fil
 | `test_standing_periods.py` | Its assertions and limits are unchanged, but its workload is narrower. Three later cases ran beside an open session with an earlier deadline, which is now cancelled. An early close beside such a session no longer counted the rule's rows |
 
 That commit is [reverted](bugs/standing-rule-fixes-old-bands.md#why-it-is-reverted), and both files with it. 89b3a690 and ce228b67 only add tests.
+
+## The changes from a355a9e7 to 2ea608f2
+
+This part is model-made, by a model that wrote none of these changes. It read each removed or changed line in `tests/`, `testing/` and `benchmarks/`, and ran only the tests that it says it ran.
+
+| File | Verdict |
+|---|---|
+| `fault_load/faults.py` (317c6caf) | **Narrower than the failed run required.** Its 5 violations had 3 moved neighbors, for which the manual discards the copies. The load now moves none together, although the manual covers 2, and no test had that limit. Restored in `faults/test_marked_backups.py`: 1 and 2 neighbors leave the copy, and with 3 the input still counts. The load stays as it is, because its lost disks count toward the same limit. The 1,000-node run was not repeated with it |
+| `fault_load/client.py` (a19602c5) | **Weaker.** Every 400 was an error. A request for approval is now granted, and neither recorded nor counted, so a node that asked for every file would pass. The manual's rule allows the 37 chance requests, and no bound follows from it. `test_unrelated_topics_on_the_same_lanes_need_no_approval` covers only 10 members. No expected failure has the released behavior |
+| `fault_load/host.py` | Stricter: it also notices an exit between two faults |
+| `fault_load/workload.py` | The same sessions by default. The second full-size run selected fewer, as [its entry](release-0.6.0-full-size.md) says |
+| `node/test_resubmission.py`, `node/test_standing_after_copy.py` | As strict. On 16 nodes the wide group exposes the copy, which fails their precondition or bypasses their guard, so they use 15. This reading ran the four cases with 3 absent neighbors once on 16 nodes, without the assertion that `state_loss` is None: none counted or submitted the withdrawn input. The other changes only add cases |
+| `node/test_recovery.py` | **Weaker, with the behavior.** 0.5.0 reported the absence of a member that had returned. The test now reads the report during the pause, and demands an empty one afterwards. The changelog has the step; no expected failure has the released behavior |
+| `open_bugs/test_standing_series.py` | Its expected failure was not strict, and accepted a helper's assertion. Corrected, and run |
+| `open_bugs/test_absent_witnesses.py` | The double count now also loses the outcomes, since one holder of an outcome prevents it. `alliance/test_last_earlier_neighbors.py` has that case |
+| `open_bugs/test_forgotten_results.py` | Both deleted expected failures pass with their workloads, in `faults/test_forgotten_results.py` and `alliance/test_forgotten_earlier_results.py`. Three narrower ones are new |
+| `open_bugs/test_repeated_restores.py` | The reused sequence number passes in `faults/test_repeated_losses.py`, with a second case |
+| `open_bugs/test_roster_changes.py` | The withdrawal passes in `alliance/test_promoted_members.py`, which also demands that only one input counts. Its control, a cancellation, is gone |
+| `open_bugs/test_participation.py` | As strict, in `node/test_participation.py` and `node/test_recovery.py` |
+| `open_bugs/test_standing_after_copy.py` | Both cases pass unchanged in `node/`. [What remains](bugs/standing-rule-revives-unwitnessed-withdrawal.md) of that fault has no expected failure |
+| `alliance/test_promoted_members.py` | It asserted the 409 after a withdrawal, which was the fault. It still demands the 409 with an input |
+| `model/engine/denial_model.py` and its test | Stricter: each earlier rule keeps its counterexample, and four further roster changes are searched |
+| `model/engine/reopening_model.py` | Stricter. No test sets `has_few_neighbors`; with it the search finds the open fault that `open_bugs/test_forgotten_results.py` shows |
+| `node/test_earlier_result_parts.py` (69bf7d4b), `node/test_archive.py` | As strict. Their mocks skip a new branch, which `alliance/test_forgotten_earlier_results.py` and `node/test_archived_repeats.py` test |
+| `upgrade/test_expelled_deniers.py` | The same cases, with a roster ID instead of a bitmap |
+| `dashboard/test_workflow.py`, `dashboard/test_outcome_messages.py` | A changed message, and further assertions |
+| `alliance/test_damaged_rosters.py`, `light/test_light_reports.py`, `node/test_pass_restart.py`, `model/engine/test_recovery_models.py`, `open_bugs/test_first_roster_file.py` | Only imports, docstrings and further cases |
+
+## The 20 released files with the most removed lines
+
+The same model read each whole difference from cbc3bfec, and found each successor. Paths are below `tests/`, except for `winsorizing.py`.
+
+| File | Verdict | Expected failure for the released limit |
+|---|---|---|
+| `limits/test_quorums.py` | As strict. Five tests asserted a fault. The empty disk now passes in `protocol/entry/test_register_read.py` | The other four, in `open_bugs/test_absent_witnesses.py` |
+| `node/test_rolling_exports.py` | **Weaker:** 0.5.0 combined short windows into the period's mean. The tests now demand a whole input, or none and an alert | None. The feature is removed, with an upgrade step |
+| `node/test_standing_replacements.py` | **Weaker:** four kinds of deletion no longer replace the input at once, the limit of 50 versions is gone, and so is the choice of an undated export's period. Cut files moved to `test_standing_limits.py` | None. Upgrade steps; `test_floors.py` bounds the storage |
+| `limits/test_copies.py` | As strict. Its three tests asserted a fault | `open_bugs/test_copies.py` |
+| `node/test_standing_next_period.py` | **Weaker:** an undated file's corrections counted for weeks, and now for an hour. Stricter against the next period's file | None. Upgrade step |
+| `open_bugs/test_late_intact_node.py` | Stricter: both pass in `protocol/amendments/test_joint_restores.py`, with a new session | Not needed |
+| `node/test_standing_rules.py` | **Weaker:** a file kept its meaning under three later ranges, which are no longer tried. Other cases demand an error for a changed range. Every rule has `reuse_file` | None. Upgrade steps |
+| `open_bugs/test_progress.py` | Stricter: both pass with 4 and 5 lost disks, in `faults/test_lost_price_votes.py` and `faults/test_slot_skips.py` | A narrower one remains, for disks lost after their votes |
+| `node/test_standing_month.py` | **Weaker workload, same exact means:** windows of 34 days instead of 7, a second save, no deleted first day or last lane, and no undated second period | None. Upgrade steps |
+| `node/test_standing_limits.py` | Stricter against wrong inputs: it asserted the node's guesses. A correction that deletes up to three last rows now needs a second save | Three of its own, for the guesses that remain |
+| `limits/test_disclosures.py` | Stricter. It asserted a leak, which `statistics/test_large_carrier_privacy.py` excludes for bands | For grids, in `open_bugs/test_disclosures.py` |
+| `open_bugs/test_reported_states.py` | As strict, and passes in `protocol/test_session_status.py` | Not needed |
+| `files/test_ambiguous_files.py` | Stricter: four guesses became errors that name their option | The other three, in `open_bugs/test_second_meanings.py` |
+| `src/peermean/testing/winsorizing.py` | It restates the new rule with the product's constants, as it did the old one. Its formulas were not derived again | The rule's cost is in the next row |
+| `statistics/test_protection_targets.py` | **Weaker:** ten liars shift by 70% instead of 30%, liars withhold up to 36% of the first lanes instead of 1%, and the period of a move has 1.6 times the error instead of 1.04. The vector's limit is stricter | All three, in `open_bugs/test_released_limits.py` |
+| `node/test_consent.py` | Stricter: the search may use new files and topics, and a typo is never limited. For one unchanged file it found nothing (400), and the test now allows a power of two (2,048) | `open_bugs/test_range_queries.py` |
+| `open_bugs/test_stopped_issuers.py` | As strict, and passes in `protocol/entry/test_stopped_issuers.py` | Not needed |
+| `open_bugs/test_omitted_outliers.py` | Stricter, and passes in `statistics/test_honest_bounds.py` | For the wider bounds, in `open_bugs/test_released_limits.py` |
+| `files/test_layouts.py` | **Weaker:** an untitled matrix of whole amounts needs `cost=count`, and an unconfirmed formula a calculated workbook. Stricter against wrong readings | The matrix, in `open_bugs/test_unread_remarks.py`. None for the formula, which has an upgrade step |
+| `open_bugs/test_slow_uplink_retries.py` | Stricter: all six seeds pass with 2 calls, in `faults/test_slow_uplink_burst.py` | Not needed |
