@@ -1,5 +1,6 @@
 """An intact node submits its owner's input to the session that replaces a lost one."""
 
+import itertools
 import json
 import shutil
 import time
@@ -8,6 +9,7 @@ from unittest.mock import Mock
 import pytest
 
 from peermean.membership.policy import Policy
+from peermean.membership.roster import FAULT_BOUND
 from peermean.node.automation.resubmission import Resubmitter
 from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS
 from peermean.node.owner.request_order import RequestOrder
@@ -56,11 +58,25 @@ def test_replacement_of_a_lost_session_counts_the_last_requests_of_intact_member
         assert mode == "protected" or result.lanes[0].mean == sum(costs) / len(costs)
 
 
+def select_jointly_lost_members(roster):
+    """Return 6 members, without the organizer, whose neighbors cannot bound their loss.
+
+    A renewal needs 5 of those, and the graph derives from random keys.
+    """
+    return next(
+        members
+        for members in map(set, itertools.combinations(range(1, roster.member_count), 6))
+        if all(len(members.intersection(roster.neighbors[member])) > FAULT_BOUND for member in members)
+    )
+
+
 def test_replacement_under_a_renewed_roster_gets_the_inputs_of_intact_members(tmp_path):
     with run_alliance(tmp_path, node_count=12) as alliance:
-        organizer, clients = alliance.clients[0], [alliance.clients[member] for member in INTACT_MEMBERS]
+        lost_members = select_jointly_lost_members(open_directory(alliance.nodes[0]).load_latest_roster())
+        intact_members = sorted(set(range(12)) - lost_members)
+        organizer, clients = alliance.clients[0], [alliance.clients[member] for member in intact_members]
         alliance.submit_costs(lost_id := alliance.announce_session("van"))
-        for member in LOST_MEMBERS:
+        for member in lost_members:
             alliance.replace_state(member)
         alliance.start_nodes()
         (session_id,) = wait_until(lambda: set(list_open_ids(organizer)) - {lost_id})
@@ -69,7 +85,7 @@ def test_replacement_under_a_renewed_roster_gets_the_inputs_of_intact_members(tm
             client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
         wait_until(lambda: all(item.get_session(session_id).input_state == "committed" for item in clients))
         result = alliance.finish_session(session_id)
-        assert result.counted == [alliance.nodes[member].name for member in INTACT_MEMBERS]
+        assert result.counted == [alliance.nodes[member].name for member in intact_members]
 
 
 def test_replacement_under_a_lower_contributor_threshold_needs_a_request(tmp_path):
