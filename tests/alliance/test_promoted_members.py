@@ -9,7 +9,9 @@ from peermean.alliance.member_directory import create_light_member
 from peermean.client import Client
 from peermean.errors import ConflictError, ForbiddenError, NotFoundError
 from peermean.membership.identity import Identity
+from peermean.membership.roster_directory import write_roster_file
 from tests.alliance.support import create_file, run_alliance
+from tests.alliance.test_live_changes import run_node, wait_for_version
 from tests.alliance.test_member_access import run_promoted_member
 from tests.alliance.test_periods_across_versions import create_node, run_new_nodes
 from tests.light.test_light_commands import install_latest_roster, join_light_member
@@ -99,3 +101,17 @@ def test_member_that_moves_its_key_keeps_its_noise_secret_in_both_tiers(tmp_path
         assert "moved" in alliance.finish_session(session_id).counted
         for name in ("moved", "demoted"):
             assert Identity.load(tmp_path / name / "member.key").noise_secret == noise_secret
+
+
+def test_node_keeps_the_noise_secret_if_it_adopts_the_moved_key_from_a_copied_roster_file(tmp_path):
+    with run_alliance(tmp_path / "cluster") as alliance:
+        join_light_member(alliance.cluster, tmp_path / "light", "moved")
+        noise_secret = Identity.load(tmp_path / "light" / "member.key").noise_secret
+        node, request = create_node(alliance, tmp_path, "moved")
+        move_previous_key(tmp_path / "light" / "member.key", tmp_path / "moved")
+        alliance.install_version(roster := alliance.assemble_amendment(updated=[request]))
+        (roster_directory := tmp_path / "moved" / "rosters").mkdir(exist_ok=True)
+        write_roster_file(roster_directory, roster)
+        with run_node(node):
+            wait_for_version([node], roster.version)
+        assert Identity.load(tmp_path / "moved" / "member.key").noise_secret == noise_secret

@@ -228,7 +228,7 @@ class Node:
         watcher.refresh()
         self._roster_copies.synchronize_watcher(watcher)
         try:
-            adopt_next_key(self.config.key_file, watcher.rosters[-1])
+            adopt_next_key(self.config.key_file, watcher.rosters[-1], self.identity)
             self.engines.admission.next_identity = load_next_identity(self.config.key_file)
         except (OSError, PeermeanError) as error:
             logger.error("cannot switch to the rotated key", extra={"error": str(error)})
