@@ -9,3 +9,8 @@
 - **Cost.** An organizer can delay the freeze of its own session as long as a migration can last, even with `closes_at`. A session without a barrier has no further frame, signature or write. Model rule 41 is unchanged; the model has one member, and does not cover how the barrier spreads.
 - **Open.** If the session closes before its organizer has upgraded, only ordinary members know its origin, and up to F of them around a member look like cheaters. Marking the announcements of new releases would close that, and changes the signed announcement.
 - **Test.** `tests/upgrade/test_late_announcements.py`. Its cases with a late member fail without the fix.
+
+**Review by a model, in the simulator.** A signed barrier of a new session delayed no other organizer's session, and no refusal after a gap.
+
+- **A late input (YJ1, open).** The holders take entries until the freeze. A cheating organizer's own input was committed 60 s after `closes_at`, and counted. Honest nodes still refuse their owners' requests. The window is about 10 minutes, instead of the grace period's 20 s. The organizer could have announced a later `closes_at`, so this is the lesser fault. The same mark on new announcements would end it. `test_signed_barrier_does_not_extend_a_new_session_beyond_closes_at` shows the delay.
+- **Repeated IDs (YJ2, fixed).** `unconfirmed_ids` could repeat one ID 480,000 times. The neighbor retained that report, and each chain update then took 6.5 ms instead of 0.02 ms. A report with more of them than `distances` is now a violation. `test_report_has_no_more_unconfirmed_ids_than_sessions` fails without that.

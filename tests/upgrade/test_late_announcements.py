@@ -5,6 +5,7 @@ import pytest
 from peermean.protocol.chain import migration_barrier
 from peermean.protocol.chain.migration_barrier import MIN_ABSENCE_SECONDS, MigrationReport
 from peermean.protocol.core.frames import encode
+from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.open_bugs.support import parametrize_trigger
@@ -12,7 +13,7 @@ from tests.upgrade.support import create_stored_session, read_disks
 from tests.upgrade.test_expelled_deniers import expel_member, upgrade_without_member
 from tests.upgrade.test_version4_sessions import MEMBERS, SLOW_MEMBER, Upgrade
 
-ORGANIZER, MEMBER_COUNT = 0, 28
+ORGANIZER, HONEST_MEMBER, MEMBER_COUNT = 0, 1, 28
 
 
 def announce_after_upgrade(**spec_fields):
@@ -82,10 +83,10 @@ def test_session_with_closes_at_awaits_the_last_member_to_upgrade(is_organizer_l
     assert wait_for_input_count(session) == MEMBER_COUNT
 
 
-def start_signed_barrier(signer):
+def start_signed_barrier(signer, **spec_fields):
     """Return a new session whose barrier `signer` signs and reports as incomplete."""
     simulation = Simulation(len(MEMBERS), seed=2)
-    session, node = FreightSession(simulation, dense=True), simulation.nodes[signer]
+    session, node = FreightSession(simulation, dense=True, **spec_fields), simulation.nodes[signer]
     key = bytes.fromhex(session.id)
     signature = node.engine.services.identity.sign(migration_barrier._compute_statement(key))
     node.engine.chain.barrier._build_report = lambda: MigrationReport({key: 0}, {key: signature})
@@ -113,6 +114,25 @@ def test_signature_of_the_organizer_confirms_nothing_and_delays_for_a_bounded_ti
         assert (list(barrier.distances), barrier.confirmed_ids) == ([bytes.fromhex(session.id)], set())
     session.close()
     session.wait_for_result(MEMBERS, timeout_seconds=MIN_ABSENCE_SECONDS + 15)
+
+
+@parametrize_trigger(
+    "signer", SLOW_MEMBER, ORGANIZER, "no member can tell a new session from one of an earlier release"
+)
+def test_signed_barrier_does_not_extend_a_new_session_beyond_closes_at(signer):
+    closes_at = Simulation(len(MEMBERS), seed=2).nodes[ORGANIZER].host.get_unix_seconds() + 20
+    session = start_signed_barrier(signer, closes_at=closes_at)
+    session.simulation.run_for(20 + 2 * INPUT_CALL_SECONDS)
+    assert session.simulation.get_status(HONEST_MEMBER, session.id) == "done"
+
+
+@pytest.mark.parametrize("id_count", [1, 2])
+def test_report_has_no_more_unconfirmed_ids_than_sessions(id_count):
+    simulation, session_id = Simulation(len(MEMBERS), seed=2), bytes(32)
+    simulation.run_for(5)
+    engine = simulation.nodes[simulation.roster.neighbors[ORGANIZER][0]].engine
+    engine.receive_frames(ORGANIZER, [encode(MigrationReport({session_id: 0}, {}, (session_id,) * id_count))])
+    assert engine.counters["protocol_violations"] == id_count - 1
 
 
 @pytest.mark.parametrize("release", ["version4-sessions"], indirect=True)

@@ -213,6 +213,8 @@ class MigrationBarrier(Component):
         max_count = MAX_LISTED_SESSIONS * len(self.services.roster.organizers)
         if peer not in self.services.neighbors or len(report.distances) > max_count:
             raise ProtocolViolationError("migration report from a non-neighbor or past the limits")
+        if len(report.unconfirmed_ids) > len(report.distances):
+            raise ProtocolViolationError("migration report has more unconfirmed_ids than distances")
         if not report.distances.keys() >= {*report.signatures, *report.unconfirmed_ids}:
             raise ProtocolViolationError("migration report names a session that is not in its distances")
         _, earlier_report = self._reports.get(peer, (0.0, None))
