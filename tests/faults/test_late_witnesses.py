@@ -12,6 +12,8 @@ from peermean.protocol.core.frames import (
     encode,
 )
 from peermean.protocol.core.timeouts import OUTAGE_SECONDS
+from peermean.protocol.liveness.witness import list_witness_groups
+from peermean.protocol.register.session_registers import TableState
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_recovery import replace_disk
@@ -295,3 +297,31 @@ def test_open_disk_check_names_the_absent_neighbor(simulation):
         get_owner(simulation).withdraw_input(session.id)
     start_members(simulation, [absent_member])
     assert get_owner(simulation).describe_open_disk_check() is None
+
+
+@pytest.mark.parametrize("absent_count", [1, 2])
+def test_timeout_of_a_substitute_group_keeps_the_registers_of_a_later_session(absent_count):
+    """The file copy passes the reduced check. With 2 absent substitutes, their check is inconclusive."""
+    simulation = Simulation(24, seed=1)
+    roster = simulation.roster
+    holder, (_, substitutes, _) = next(
+        (member, groups)
+        for member in range(1, roster.member_count)
+        if len(groups := list_witness_groups(roster, member)) == 3
+        and 0 not in groups[1]
+        and roster.shard_assignment.list_held_shard_indexes(member)
+    )
+    simulation.run_for(3)
+    file_copy = dict(simulation.nodes[holder].disk)
+    replace_disk(simulation, holder, file_copy)
+    simulation.run_for(5)
+    for member in (holder, *substitutes[:absent_count]):
+        simulation.crash(member)
+    replace_disk(simulation, substitutes[-1], {})
+    replace_disk(simulation, holder, file_copy)
+    simulation.run_for(10)
+    session_id = bytes.fromhex(FreightSession(simulation, dense=True).id)
+    tables = simulation.nodes[holder].engine.chain.pipeline.entry.registers.holders.values()
+    assert {table.get_registers(session_id).state for table in tables} == {TableState.OPEN}
+    simulation.run_for(LATE_SECONDS)
+    assert {table.get_registers(session_id).state for table in tables} == {TableState.OPEN}

@@ -66,6 +66,24 @@ def test_intact_node_takes_a_withdrawal_although_neighbors_are_emptied_and_absen
     assert simulation.nodes[MEMBER].engine.owner.accepts_submissions
 
 
+@parametrize_trigger("absence_seconds", 60, OUTAGE_SECONDS + 15, "the timeout makes 3 holders abstain")
+def test_session_from_after_three_disk_losses_takes_inputs_once_all_members_run(absence_seconds):
+    simulation, emptied_members, absent_member = create_simulation(), (1, 3, 4), 7
+    simulation.run_for(3)
+    for member in (*emptied_members, absent_member):
+        simulation.crash(member)
+    for member in emptied_members:
+        replace_disk(simulation, member, {})
+    simulation.run_for(20)
+    session = FreightSession(simulation, dense=True, submitters=[])
+    simulation.run_for(absence_seconds)
+    simulation.restart(absent_member)
+    simulation.run_for(10)
+    acknowledgements = change_input(session, session.market.get_submission(MEMBER))
+    simulation.run_for(10)
+    assert acknowledgements
+
+
 @parametrize_trigger("absent_members", [], [MEMBER], "a member that is not expelled may have the outcome")
 def test_session_that_an_upgrade_interrupted_ends_although_a_member_never_returns(absent_members):
     session = create_stored_session(create_simulation())

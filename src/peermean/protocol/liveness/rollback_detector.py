@@ -38,8 +38,9 @@ that bound. This is sound unless an earlier process acted in a slot that is unkn
    the check only once every slot up to it has ended, and no unfinished session has an input from before the
    start. It thus acts in a subset of the slots of rule 3, and never on an unchecked input. The verdict on the
    disk stays open in `unconfirmed_starts`, and a witness gets no new record before it has answered.
-   A holder acts under a session's admission slot until the outcome, so that slot ends only then, unless an
-   answer has proven a loss. Such a holder would never report in those sessions (`entry.stale_sessions`).
+   A holder acts under a session's admission slot until the outcome, so that slot ends only then, unless a
+   neighbor has proven a loss. Such a holder would never report in those sessions (`entry.stale_sessions`).
+   Another group's check can stay open while the holder joins sessions, so its proof does not suffice.
 
 With at most F cheaters and lost disks, the other g - F witnesses satisfy rule 1 when they return, so an
 intact member loses neither a vote nor an input, however late that is.
@@ -409,7 +410,7 @@ class RollbackDetector:
             self._begun_slot_number = begun_slot_number
         reported = self._list_reported_progress()
         has_valid_inputs = has_unchecked_inputs and not self._is_behind(reported)
-        if not self._is_loss_proven(reported):
+        if self._group_index or not self._is_loss_proven(reported):
             unfinished_slot_number = min(unfinished_slot_number, admission_slot_number)
         if is_final or (unfinished_slot_number > self._begun_slot_number and not has_valid_inputs):
             self._finish_check(self._begun_slot_number)
