@@ -195,3 +195,6 @@ A superseded entry names its replacement in its first line.
 | [simulated-year](simulated-year.md) | A year of roster changes in the simulator | |
 | [second-reading-after-0.5.0](second-reading-after-0.5.0.md) | Model-made verdicts on whether the changed tests are as strict | |
 | [speed-review-after-0.5.0](speed-review-after-0.5.0.md) | A model attacked the later speed changes: an organizer could block announcements, but no wrong sum | |
+| [open-inputs-after-0.5.0](open-inputs-after-0.5.0.md) | Attempts at the remaining doubled, revived and lost inputs | |
+| [third-bug-hunt](third-bug-hunt.md) | Finds before release 0.6.0, and in the fixes that followed | |
+| [release-0.6.0-full-size](release-0.6.0-full-size.md) | The promises on 1,000 nodes, with moves, a partition and a power loss after a close | |

@@ -240,6 +240,7 @@
 | [new-member-needs-five-neighbors](new-member-needs-five-neighbors.md) | A member that had joined later answered 503 with four neighbors down |
 | [new-neighbors-hide-period](new-neighbors-hide-period.md) | After the alliance had grown, a member with a replaced key was counted twice |
 | [no-forward-secrecy](no-forward-secrecy.md) | A key file that leaked later decrypted recorded shares |
+| [node-drops-moved-key](node-drops-moved-key.md) | A promoted member's node dropped the earlier key, and changed the noise factor |
 | [node-process-faults](node-process-faults.md) | Signals, read errors and idle connections stopped or starved a node |
 | [noise-biases-penalty](noise-biases-penalty.md) | Noise biased a penalized price beyond its margin |
 | [nonconvex-curve](nonconvex-curve.md) | A curve that is not convex was accepted |
@@ -315,6 +316,7 @@
 | [removed-member-rotated-keys](removed-member-rotated-keys.md) | A removed member refused its neighbors' new keys |
 | [renamed-lanes](renamed-lanes.md) | Renamed lanes evaded the exposure budget |
 | [renewal-forks-roster](renewal-forks-roster.md) | The renewal took the number of a forgotten roster version |
+| [renewal-test-depends-on-graph](renewal-test-depends-on-graph.md) | The test of a resubmission under a renewed roster failed on some graphs |
 | [repeat-deals-again](repeat-deals-again.md) | A repeat dealt an input again although its entry was certified |
 | [repeated-document](repeated-document.md) | The same document opened a second session, or got 400 |
 | [repeated-join](repeated-join.md) | A repeated `join` ignored another listening address |
