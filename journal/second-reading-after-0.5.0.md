@@ -117,7 +117,7 @@ This part is model-made, by a model that did not write 9db4155e. It ran both fil
 
 That commit is [reverted](bugs/standing-rule-fixes-old-bands.md#why-it-is-reverted), and both files with it. 89b3a690 and ce228b67 only add tests.
 
-## The changes from a355a9e7 to 2ea608f2
+## The changes from a355a9e7 to 5b3167a7
 
 This part is model-made, by a model that wrote none of these changes. It read each removed or changed line in `tests/`, `testing/` and `benchmarks/`, and ran only the tests that it says it ran.
 
@@ -128,6 +128,7 @@ This part is model-made, by a model that wrote none of these changes. It read ea
 | `fault_load/host.py` | Stricter: it also notices an exit between two faults |
 | `fault_load/workload.py` | The same sessions by default. The second full-size run selected fewer, as [its entry](release-0.6.0-full-size.md) says |
 | `node/test_resubmission.py`, `node/test_standing_after_copy.py` | As strict. On 16 nodes the wide group exposes the copy, which fails their precondition or bypasses their guard, so they use 15. This reading ran the four cases with 3 absent neighbors once on 16 nodes, without the assertion that `state_loss` is None: none counted or submitted the withdrawn input. The other changes only add cases |
+| `node/test_resubmission.py` (0a3a16fb) | As strict. It selects 6 lost members that cause the renewal which it asserts, and keeps every assertion. The first test of the file keeps the fixed members |
 | `node/test_recovery.py` | **Weaker, with the behavior.** 0.5.0 reported the absence of a member that had returned. The test now reads the report during the pause, and demands an empty one afterwards. The changelog has the step; no expected failure has the released behavior |
 | `open_bugs/test_standing_series.py` | Its expected failure was not strict, and accepted a helper's assertion. Corrected, and run |
 | `open_bugs/test_absent_witnesses.py` | The double count now also loses the outcomes, since one holder of an outcome prevents it. `alliance/test_last_earlier_neighbors.py` has that case |
@@ -142,7 +143,7 @@ This part is model-made, by a model that wrote none of these changes. It read ea
 | `node/test_earlier_result_parts.py` (69bf7d4b), `node/test_archive.py` | As strict. Their mocks skip a new branch, which `alliance/test_forgotten_earlier_results.py` and `node/test_archived_repeats.py` test |
 | `upgrade/test_expelled_deniers.py` | The same cases, with a roster ID instead of a bitmap |
 | `dashboard/test_workflow.py`, `dashboard/test_outcome_messages.py` | A changed message, and further assertions |
-| `alliance/test_damaged_rosters.py`, `light/test_light_reports.py`, `node/test_pass_restart.py`, `model/engine/test_recovery_models.py`, `open_bugs/test_first_roster_file.py` | Only imports, docstrings and further cases |
+| `alliance/test_damaged_rosters.py`, `light/test_light_reports.py`, `node/test_pass_restart.py`, `model/engine/test_recovery_models.py`, `open_bugs/test_first_roster_file.py`, `upgrade/test_late_announcements.py` | Only imports, docstrings and further cases |
 
 ## The 20 released files with the most removed lines
 
