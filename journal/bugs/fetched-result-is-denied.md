@@ -5,5 +5,5 @@
 - **Cause.** That fix makes such a member start an engine for the earlier version, and sign. The engine did not know the fetched results, and the node drops a fetched copy once the engine has any outcome.
 - **Fix.** The member signs no confirmation while it has a fetched result of an awaited session. Its engine takes that result under the rules for a single peer's offer, since `fetch-earlier` may have it from a cheater. If necessary it requests a new round, and then supplies the others. No safety rule changes, because a member may always withhold its signature.
 - **Rejected by argument.** Adopting the copy at once: the previous key may have signed, and the member would be a third source beside two cheaters. Only keeping the copy: the nodes would give two answers.
-- **Cost.** One more round of confirmations. By the code, a fetched result in an earlier release's format is not adopted, so the earlier sessions stay `delayed` until that node starts on an empty disk. That was not run.
+- **Cost.** One more round of confirmations. By the code, a fetched result in an earlier release's format is not adopted, so the earlier sessions stay `delayed` until that node starts on an empty disk. The simulator shows that delay with a replaced format check (`tests/open_bugs/test_fetched_earlier_formats.py`).
 - **Test.** `test_member_with_a_replaced_key_supplies_its_result_from_fetch_earlier`; both cases fail without the fix.

@@ -1,6 +1,6 @@
-"""Asks the holders of a refused session for a withdrawal of this member that its disk lacks.
+"""Asks the holders of a finished session for a withdrawal of this member that its disk lacks.
 
-A file copy can pass its disk check, and a refused session has no register to read. An acknowledged withdrawal
+A file copy can pass its disk check, and a finished session has no register. An acknowledged withdrawal
 was registered at a write quorum, which shares an honest holder with the write quorum that answers. The member
 has signed the withdrawal, so one reply proves it.
 """
@@ -72,7 +72,7 @@ class WithdrawalPoll:
                 task.cancel()
         if needs_quorum:
             raise UnavailableError(
-                f"too few holders have listed the withdrawals of refused session {session_id.hex()}; retry"
+                f"too few holders have listed the withdrawals of session {session_id.hex()}; retry"
             )
         return False
 

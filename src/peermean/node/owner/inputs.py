@@ -185,7 +185,7 @@ class InputService(SessionQueries):
             await self._verify_refusal(refused_id, session_id)
         await self._prepare_locks(session_id, parsed.submission, False, standing)
         if set(self._list_unverified_refusals(session_id)).difference(refused_ids):
-            raise UnavailableError("another session of this topic and period has just been refused; retry")
+            raise UnavailableError("another session of this topic and period has just ended; retry")
         request = InputRequest(None, partial(self._check_not_withdrawn, spec))
         receipt = self._store_input(session_id, parsed, False, request, standing)
         automatic.on_stored(parsed.submission)
@@ -430,7 +430,7 @@ class InputService(SessionQueries):
                     )
 
     def _list_unverified_refusals(self, session_id: str) -> list[str]:
-        """Before a first input, return the period's refused sessions whose withdrawal this disk may lack."""
+        """Before a first input, return the period's finished sessions whose withdrawal this disk may lack."""
         spec, refused_ids = self.get_spec(session_id), []
         query = SessionFilter(normalized_name=normalize_session_name(spec.topic, spec.period))
         for row in () if self.has_owner_request(session_id) else self.find_rows(query):
@@ -438,7 +438,8 @@ class InputService(SessionQueries):
                 record = self._find_version(row.id.hex()).engine.lifecycle.registry.read_required_record(
                     row.id
                 )
-                if record.refusal and not (record.is_lost_input_current or self.is_withdrawn(row.id.hex())):
+                is_uncounted = record.refusal or record.exclusion_reason
+                if is_uncounted and not (record.is_lost_input_current or self.is_withdrawn(row.id.hex())):
                     refused_ids.append(row.id.hex())
         return refused_ids
 

@@ -74,7 +74,7 @@ class EmptyRegisterRequest(_Message, tag=7, frozen=True):
 
 
 class WithdrawalRequest(_Message, tag=8, frozen=True):
-    """The reply is the entry of the sender's withdrawal from the refused session, or empty without one."""
+    """The reply is the entry of the sender's withdrawal from the finished session, or empty without one."""
 
     session_id: bytes
 

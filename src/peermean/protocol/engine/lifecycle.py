@@ -456,8 +456,7 @@ class SessionLifecycle:
         elif verified.refusal == LOST_SESSION_REASON:
             record.may_have_lost_input = self.chain.may_have_lost_input(record)
             record.is_lost_input_current = self.chain.pipeline.entry.reader.is_disk_current(record.session_id)
-        if verified.refusal is not None:
-            self.chain.pipeline.entry.registers.save_withdrawals(record.session_id)
+        self.chain.pipeline.entry.registers.save_withdrawals(record.session_id)
         own_input = self.chain.pipeline.entry.get_input(record.session_id)
         record.is_request_superseded = own_input.is_superseded
         self.registry.finish_session(record, verified.refusal)

@@ -35,7 +35,7 @@ WITNESS_DELAY_SECONDS = IDLE_ROUND_SECONDS
 _UNVERIFIED_KEY = "entry/unverified-slots"
 """After an unverified disk: the first slot that this member has seen proposed since. Empty until then."""
 _WITHDRAWAL_PREFIX = "entry/refused-withdrawals/"
-"""Per refused session and full member, the entry of the withdrawal that this holder had registered."""
+"""Per finished session and full member, the entry of the withdrawal that this holder had registered."""
 
 
 class Registers:
@@ -91,7 +91,7 @@ class Registers:
         self._join_session(session)
 
     def save_withdrawals(self, session_id: bytes) -> None:
-        """Call it at a refusal, before `finish_session` deletes the registers."""
+        """Call it at the outcome, before `finish_session` deletes the registers."""
         for holder in self.holders.values():
             is_open = session_id in holder.list_sessions()
             for member, version in holder.get_registers(session_id).list_registered() if is_open else ():
