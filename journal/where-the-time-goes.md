@@ -131,3 +131,8 @@ Both started in 9.4 s, refused no session, passed every check and counted every 
 | Answers 503 from running nodes | 0; 0 | 0; 0 | 0; 0 | 0; 40 |
 
 All three bursts took 8 to 9% more CPU, and their slowest acknowledgements 14 to 21% longer. That was not traced. The repairs after 6b415d3b did not run on 1,000 nodes.
+
+## Question 5: what does release 0.6.0 take at 1,000 nodes, against 0.5.0?
+
+The last alternation preceded two rounds of fixes, of which some cost 8% more CPU in one run. The main job's figure is defined on 1,000 nodes, where shards, vote sums and wide groups differ from those of one machine.
+The two releases alternate three times with `benchmarks.burst --runs 40,40`, on the 32 machines of [the release check](release-0.6.0-full-size.md).
