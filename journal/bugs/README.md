@@ -350,6 +350,7 @@
 | [restored-withdrawal](restored-withdrawal.md) | A restored node acknowledged the withdrawal of a counted input |
 | [resubmission-of-an-earlier-request](resubmission-of-an-earlier-request.md) | A resubmission took the input of the last listed session, and not the last request |
 | [resubmission-revives-withdrawal](resubmission-revives-withdrawal.md) | A resubmission revived a withdrawn input |
+| [result-hides-withdrawal](result-hides-withdrawal.md) | A standing rule revived a withdrawal from a session with a result |
 | [results-after-departures](results-after-departures.md) | After a lost disk, the results of a version whose neighbors had left stayed missing |
 | [retries-never-lengthen-timeouts](retries-never-lengthen-timeouts.md) | Retries never lengthened the timeouts |
 | [retries-use-up-budget](retries-use-up-budget.md) | Retries and frequent corrections locked a member out of a session |
