@@ -1,4 +1,4 @@
-"""Writes `fixtures/version{2,3,4,5}-derivations.xz`: random topics, with digests of what the release derived.
+"""Writes `fixtures/version{2,...,6}-derivations.xz`: random topics, with digests of what the release derived.
 
     PYTHONPATH=src python PATH/TO/generate_derivations.py FORMAT_VERSION [SEED...]
 

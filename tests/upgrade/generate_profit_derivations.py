@@ -1,17 +1,18 @@
-"""Writes `fixtures/version5-profit-derivations.xz`: the passes of random profit sessions, with digests.
+"""Writes `fixtures/version{5,6}-profit-derivations.xz`: the passes of random profit sessions, with digests.
 
-    PYTHONPATH=. python PATH/TO/generate_profit_derivations.py
+    PYTHONPATH=. python PATH/TO/generate_profit_derivations.py FORMAT_VERSION
 
-Run it only in a checkout of release 0.5.0. The sessions run without the protocol, and a case's `period` is
-the index of its pass.
+Run it only in a checkout of the release that introduced FORMAT_VERSION. The sessions run without the
+protocol, and a case's `period` is the index of its pass.
 """
 
 import dataclasses
+import sys
 
 import numpy as np
 from derivation_cases import DerivationCase, compute_digests, write_cases
 from generate_derivations import choose_item, encode_opening, encode_outcome
-from profit_derivations import FIXTURE_PATH, apply_outcome, derive_documents
+from profit_derivations import apply_outcome, derive_documents, get_profit_fixture_path
 
 from peermean.statistics.spec import Constraint, Objective
 from peermean.testing.fleet_market import FleetMarket
@@ -22,7 +23,7 @@ MARKETS = [(12, 0.5), (24, 0.9), (24, 0.6), (400, 0.9)]
 """The member count and the density. They give lanes that are withheld, and both limits of the caps."""
 
 
-def generate_cases(seed):
+def generate_cases(format_version, seed):
     generator, (member_count, density) = np.random.default_rng(seed), MARKETS[seed % len(MARKETS)]
     market = FleetMarket(member_count, LANE_COUNT, density, seed)
     names, prices = market.lane_names, market.current_prices.round().tolist()
@@ -41,7 +42,8 @@ def generate_cases(seed):
         session = dataclasses.replace(topic, session_count=index).run_session(spec, submissions)
         is_counted = np.array([submission is not None for submission in submissions])
         opening = encode_opening(session.plan.layout, session.totals, is_counted)
-        case.outcome = encode_outcome(5, spec, [bytes([index]) * 32, b"", b"", 0, opening, None, 5])
+        fields = [bytes([index]) * 32, b"", b"", 0, opening, None, format_version]
+        case.outcome = encode_outcome(format_version, spec, fields)
         progress = apply_outcome(progress, case)
         case.submission = stored_submission
         case.digests = compute_digests(derive_documents(progress, case))
@@ -58,4 +60,6 @@ def generate_cases(seed):
 
 
 if __name__ == "__main__":
-    write_cases(FIXTURE_PATH, [case for seed in range(SESSION_COUNT) for case in generate_cases(seed)])
+    format_version = int(sys.argv[1])
+    cases = [case for seed in range(SESSION_COUNT) for case in generate_cases(format_version, seed)]
+    write_cases(get_profit_fixture_path(format_version), cases)

@@ -1,13 +1,14 @@
-"""Writes `fixtures/version5-cluster.tar.xz`: a stopped cluster with light members, a backup, and exports.
+"""Writes `fixtures/version{5,6}-cluster.tar.xz`: a stopped cluster with light members, a backup, and exports.
 
-    PYTHONPATH=. python PATH/TO/generate_version5_cluster.py
+    PYTHONPATH=. python PATH/TO/generate_version5_cluster.py FORMAT_VERSION
 
-Run it only in a checkout of release 0.5.0. Every second member has archived its finished sessions. The
-network has decided the later roster versions, so they are stored as deltas.
+Run it only in a checkout of the release that introduced the outcome's FORMAT_VERSION. Every second member has
+archived its finished sessions. The network has decided the later roster versions, which are stored as deltas.
 """
 
 import json
 import os
+import sys
 import tarfile
 import tempfile
 import time
@@ -160,8 +161,9 @@ def write_cluster(directory):
 
 
 if __name__ == "__main__":
+    fixture_path = Path(__file__).parent / "fixtures" / f"version{int(sys.argv[1])}-cluster.tar.xz"
     with tempfile.TemporaryDirectory() as name:
         write_cluster(Path(name))
-        with tarfile.open(Path(__file__).parent / "fixtures" / "version5-cluster.tar.xz", "w:xz") as archive:
+        with tarfile.open(fixture_path, "w:xz") as archive:
             for path in Path(name).iterdir():
                 archive.add(path, path.name)

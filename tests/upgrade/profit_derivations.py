@@ -11,7 +11,9 @@ from peermean.statistics.spec import decode_encoded_spec
 from peermean.statistics.submission import Submission
 from tests.upgrade.derivation_cases import IDENTITY
 
-FIXTURE_PATH = Path(__file__).parent / "fixtures" / "version5-profit-derivations.xz"
+
+def get_profit_fixture_path(format_version):
+    return Path(__file__).parent / "fixtures" / f"version{format_version}-profit-derivations.xz"
 
 
 def apply_outcome(progress, case):

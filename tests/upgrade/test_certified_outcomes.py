@@ -1,4 +1,4 @@
-"""Stored outcomes of releases 0.4.0 and 0.5.0 keep their results, histories and contribution reports."""
+"""Stored outcomes of releases 0.4.0 to 0.6.0 keep their results, histories and contribution reports."""
 
 import json
 
@@ -24,10 +24,10 @@ from peermean.testing.simulator import create_members
 from peermean.testing.topic import Topic
 from tests.cli.support import run_command
 
-pytestmark = pytest.mark.parametrize("release", ["version4", "version5"], indirect=True)
+pytestmark = pytest.mark.parametrize("release", ["version4", "version5", "version6"], indirect=True)
 
 MEMBER_COUNT = 20
-RESULT_COUNTS = {4: 110, 5: 68}
+RESULT_COUNTS = {4: 110, 5: 68, 6: 68}
 """Per outcome format."""
 IDENTITIES, _ = create_members(MEMBER_COUNT, degree=8, seed=0)
 

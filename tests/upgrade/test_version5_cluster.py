@@ -1,4 +1,4 @@
-"""A stopped cluster with light members of release 0.5.0; see `generate_version5_cluster.py`."""
+"""Stopped clusters with light members of releases 0.5.0 and 0.6.0; see `generate_version5_cluster.py`."""
 
 import json
 import os
@@ -23,7 +23,7 @@ from tests.upgrade.test_version4_cluster import (
     restore_backup,
 )
 
-pytestmark = pytest.mark.parametrize("release", ["version5-cluster"], indirect=True)
+pytestmark = pytest.mark.parametrize("release", ["version5-cluster", "version6-cluster"], indirect=True)
 
 STANDING_MEMBER = 4
 PERIODS = "2027-01", "2027-02"

@@ -1,4 +1,4 @@
-"""Sessions with varied parameters give what release 0.5.0 derived; see `generate_derivations.py`.
+"""Sessions with varied parameters give what 0.5.0 and 0.6.0 derived; see `generate_derivations.py`.
 
 A failure means that a stored result would change. Raise the outcome's format instead of replacing a fixture.
 """
@@ -6,18 +6,19 @@ A failure means that a stored result would change. Raise the outcome's format in
 import sys
 
 import msgspec
+import pytest
 
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.history import HistoryRank, HistoryRecord, merge_records
 from peermean.protocol.sessions.outcome import decode_outcome, describe_outcome, render_result
 from peermean.statistics.submission import Submission
 from tests.upgrade.derivation_cases import IDENTITY, compute_digests, get_fixture_path, read_cases
-from tests.upgrade.profit_derivations import FIXTURE_PATH, apply_outcome, derive_documents
+from tests.upgrade.profit_derivations import apply_outcome, derive_documents, get_profit_fixture_path
 
-FORMAT_VERSION = 5
+FORMAT_VERSIONS = [5, 6]
 
 
-def check_derivations(case):
+def check_derivations(case, format_version):
     roster, outcome = case.create_roster(), decode_outcome(case.outcome)
     report = build_contribution_report(roster, IDENTITY, case.outcome, Submission.from_bytes(case.submission))
     documents = {
@@ -31,15 +32,16 @@ def check_derivations(case):
             HistoryRecord(HistoryRank(generation, 0, b""), summary)
             for summary, generation in case.parent_histories
         ]
-        assert merge_records(records, FORMAT_VERSION) == outcome.progress.history, f"seed {case.seed}"
+        assert merge_records(records, format_version) == outcome.progress.history, f"seed {case.seed}"
 
 
-def test_results_histories_and_reports_are_unchanged():
-    cases = read_cases(get_fixture_path(FORMAT_VERSION))
+@pytest.mark.parametrize("format_version", FORMAT_VERSIONS)
+def test_results_histories_and_reports_are_unchanged(format_version):
+    cases = read_cases(get_fixture_path(format_version))
     assert len(cases) >= 100
     assert sum(case.light_liar_bound > 0 for case in cases) >= 20
     for case in cases:
-        check_derivations(case)
+        check_derivations(case, format_version)
 
 
 def test_derivations_run_no_replaced_module():
@@ -61,8 +63,8 @@ def test_derivations_run_no_replaced_module():
 
     sys.setprofile(record_call)
     try:
-        for case in read_cases(get_fixture_path(FORMAT_VERSION))[::5]:
-            check_derivations(case)
+        for case in read_cases(get_fixture_path(5))[::5]:
+            check_derivations(case, 5)
     finally:
         sys.setprofile(None)
     assert called_names == {
@@ -73,8 +75,9 @@ def test_derivations_run_no_replaced_module():
     }
 
 
-def test_prices_and_passes_of_profit_sessions_are_unchanged():
-    cases, progress = read_cases(FIXTURE_PATH), None
+@pytest.mark.parametrize("format_version", FORMAT_VERSIONS)
+def test_prices_and_passes_of_profit_sessions_are_unchanged(format_version):
+    cases, progress = read_cases(get_profit_fixture_path(format_version)), None
     assert len(cases) >= 50
     for case in cases:
         progress = apply_outcome(progress if case.period else None, case)
