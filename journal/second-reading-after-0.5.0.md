@@ -117,7 +117,7 @@ This part is model-made, by a model that did not write 9db4155e. It ran both fil
 
 That commit is [reverted](bugs/standing-rule-fixes-old-bands.md#why-it-is-reverted), and both files with it. 89b3a690 and ce228b67 only add tests.
 
-## The changes from a355a9e7 to 5b3167a7
+## The changes from a355a9e7 to 41c71599
 
 This part is model-made, by a model that wrote none of these changes. It read each removed or changed line in `tests/`, `testing/` and `benchmarks/`, and ran only the tests that it says it ran.
 
@@ -136,11 +136,12 @@ This part is model-made, by a model that wrote none of these changes. It read ea
 | `open_bugs/test_repeated_restores.py` | The reused sequence number passes in `faults/test_repeated_losses.py`, with a second case |
 | `open_bugs/test_roster_changes.py` | The withdrawal passes in `alliance/test_promoted_members.py`, which also demands that only one input counts. Its control, a cancellation, is gone |
 | `open_bugs/test_participation.py` | As strict, in `node/test_participation.py` and `node/test_recovery.py` |
-| `open_bugs/test_standing_after_copy.py` | Both cases pass unchanged in `node/`. [What remains](bugs/standing-rule-revives-unwitnessed-withdrawal.md) of that fault has no expected failure |
+| `open_bugs/test_standing_after_copy.py` | Both cases pass unchanged in `node/`. [What remains](bugs/standing-rule-revives-unwitnessed-withdrawal.md) of that fault has two new expected failures. 5b2d7f92 splits their helper, with the same steps and a longer wait for a wrong input |
 | `alliance/test_promoted_members.py` | It asserted the 409 after a withdrawal, which was the fault. It still demands the 409 with an input |
 | `model/engine/denial_model.py` and its test | Stricter: each earlier rule keeps its counterexample, and four further roster changes are searched |
 | `model/engine/reopening_model.py` | Stricter. No test sets `has_few_neighbors`; with it the search finds the open fault that `open_bugs/test_forgotten_results.py` shows |
 | `node/test_earlier_result_parts.py` (69bf7d4b), `node/test_archive.py` | As strict. Their mocks skip a new branch, which `alliance/test_forgotten_earlier_results.py` and `node/test_archived_repeats.py` test |
+| The generators and tests of stored outcomes in `upgrade/` | Every case of format 5 remains, and format 6 is added |
 | `upgrade/test_expelled_deniers.py` | The same cases, with a roster ID instead of a bitmap |
 | `dashboard/test_workflow.py`, `dashboard/test_outcome_messages.py` | A changed message, and further assertions |
 | `alliance/test_damaged_rosters.py`, `light/test_light_reports.py`, `node/test_pass_restart.py`, `model/engine/test_recovery_models.py`, `open_bugs/test_first_roster_file.py`, `upgrade/test_late_announcements.py` | Only imports, docstrings and further cases |
