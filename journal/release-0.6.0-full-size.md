@@ -68,3 +68,29 @@ The nodes were launched again between 157 and 166 s, so the recovery took about 
 |---|---|
 | 5 `durability`: a moved node discarded its copies of 5 inputs, and its owner submitted them again | The load's fault. It moved 3 neighbors together with that node, for which the manual describes this. On 24 nodes, 2 neighbors leave the copies and 3 do not, and the input counts either way. A wave now moves no two neighbors; the check is unchanged |
 | 2 `error`: one node logged "Fatal error on SSL protocol" after a pause of 16 s | Open, without an effect on its answers. By reading, the roster fetcher's timeout cancelled a TLS handshake, and uvloop still wrote to the closed transport. An attempt to reproduce it failed |
+
+## The release candidate
+
+At 41c71599, on 32 machines of 8 cores, for 27 core-hours. The product's author ran the independent checker's scripts unchanged, with `--seed 62 --sessions 6 --open-seconds 60 --wave-seconds 110 --mass-faults none,none --cheating-waves 1 --amendments 1 --moves 24`.
+That is two waves of 20 sessions, six of them with 2,000 lanes, and a cheating organizer. It had 721 pauses, 41 kills, 19 old disks and 19 empty ones.
+
+| Fault | What the record shows |
+|---|---|
+| 48 moves | All 715 acknowledged inputs of those members counted |
+| A 50:50 partition of 13 s | 8 closes fell in it, and no answer appeared. Results came a median of 9 s after it, and 30 s at the 99th percentile |
+| An amendment | All 32 hosts read outcomes of the later version |
+| All machines lose power at 172.8 s | 7 sessions had closed at 172.2 to 172.3 s, and had no result. Their results came from 200.9 s on. All 9,699 inputs across it counted, and none of 22 withdrawn ones |
+
+All 42 sessions ended, 4 of them in planned refusals. All 33,579 acknowledged inputs counted, and none of 67 withdrawn ones. 30,014 means and 4,598 prices were right, and 37,164 results were equal, and equal again at the end. So promises 1, 2, 3 and 5 held.
+
+**The check still did not pass:** it counts two `error` lines of one node, [at its stop for a move](bugs/write-to-closed-transport.md). The first has since been fixed, and the run was not repeated.
+
+## Seeded runs
+
+| Sweep | Commit | Result |
+|---|---|---|
+| 5,000 seeds from 8600000 | 5b3167a7 | All passed, and none stalled in a joint start |
+| 1,200 seeds from 8200000 | a355a9e7 | All passed |
+| 400 recovery seeds from 8400000 | 2ea608f2 | 8400185 stays `delayed` with 25 of 36 shares, after four moves and a joint restore of 6 of 10. It does so on a355a9e7 too. It looks like [the known stall](failed-openings.md), and was not traced |
+
+After 5b3167a7, the engine changed only in that holders keep withdrawals at every outcome.

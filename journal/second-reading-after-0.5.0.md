@@ -129,13 +129,13 @@ This part is model-made, by a model that wrote none of these changes. It read ea
 | `fault_load/workload.py` | The same sessions by default. The second full-size run selected fewer, as [its entry](release-0.6.0-full-size.md) says |
 | `node/test_resubmission.py`, `node/test_standing_after_copy.py` | As strict. On 16 nodes the wide group exposes the copy, which fails their precondition or bypasses their guard, so they use 15. This reading ran the four cases with 3 absent neighbors once on 16 nodes, without the assertion that `state_loss` is None: none counted or submitted the withdrawn input. The other changes only add cases |
 | `node/test_resubmission.py` (0a3a16fb) | As strict. It selects 6 lost members that cause the renewal which it asserts, and keeps every assertion. The first test of the file keeps the fixed members |
-| `node/test_recovery.py` | **Weaker, with the behavior.** 0.5.0 reported the absence of a member that had returned. The test now reads the report during the pause, and demands an empty one afterwards. The changelog has the step; no expected failure has the released behavior |
+| `node/test_recovery.py`, since [restored](bugs/report-presumes-absence.md) | **Weaker, with the behavior.** 0.5.0 reported the absence of a member that had returned. The test now reads the report during the pause, and demands an empty one afterwards. The changelog has the step; no expected failure has the released behavior |
 | `open_bugs/test_standing_series.py` | Its expected failure was not strict, and accepted a helper's assertion. Corrected, and run |
 | `open_bugs/test_absent_witnesses.py` | The double count now also loses the outcomes, since one holder of an outcome prevents it. `alliance/test_last_earlier_neighbors.py` has that case |
 | `open_bugs/test_forgotten_results.py` | Both deleted expected failures pass with their workloads, in `faults/test_forgotten_results.py` and `alliance/test_forgotten_earlier_results.py`. Three narrower ones are new |
 | `open_bugs/test_repeated_restores.py` | The reused sequence number passes in `faults/test_repeated_losses.py`, with a second case |
 | `open_bugs/test_roster_changes.py` | The withdrawal passes in `alliance/test_promoted_members.py`, which also demands that only one input counts. Its control, a cancellation, is gone |
-| `open_bugs/test_participation.py` | As strict, in `node/test_participation.py` and `node/test_recovery.py` |
+| `open_bugs/test_participation.py` | Restored with that revert |
 | `open_bugs/test_standing_after_copy.py` | Both cases pass unchanged in `node/`. [What remains](bugs/standing-rule-revives-unwitnessed-withdrawal.md) of that fault has two new expected failures. 5b2d7f92 splits their helper, with the same steps and a longer wait for a wrong input |
 | `alliance/test_promoted_members.py` | It asserted the 409 after a withdrawal, which was the fault. It still demands the 409 with an input |
 | `model/engine/denial_model.py` and its test | Stricter: each earlier rule keeps its counterexample, and four further roster changes are searched |

@@ -27,12 +27,22 @@ A new model read each group of fixes and tried to break it.
 | Joint restores | YH1: a missing warning. YH4: unbounded retries. YH2, YH3: [two answers](bugs/running-skipped-slot-is-refused.md), and a stall after them; both open |
 | Signers and salvage | YI2: a member deleted the only copy of a result. YI1, YI3: a missed repeat and a stale value |
 | The migration barrier, keys | YJ1: an organizer can extend its own session; open. YJ2: an unbounded report. YJ3: YF2 in the node |
+| The disk check of an emptied node | YK2: an intact holder abstained. YK1: a session that is announced during three such checks takes no acknowledged input; open |
+| Withdrawals from finished sessions | YL1: the fix missed sessions with a result. YL2: a fetched result of 0.4.0 stalls a confirmation; open |
+
+The full test suite then showed that the fix of [the participation report](bugs/report-presumes-absence.md) hid a silent cheater, so it is reverted too.
+The reviewers repaired their own finds. Only YF2, YG1, YG2, YH1, YH4, YI1 to YI3 and the withdrawals' first fix had a further tester.
 
 ## Leads that nobody has run
 
 - Members that joined after the backups may keep a conflicting chain summary after a joint restore.
 - A value that was lost before a salvage can read as its older archived value.
 - One cheater can add about 35 s to the first input of a member that lacks a chain's summary.
-- With over 100 members that submit nothing, the participation report may not probe a newly absent one.
+- A denial of an interrupted session seems to ignore a copy from `fetch-earlier`, as in YI2.
 - Webhooks and pending light requests across an upgrade; webhooks over long times; schedules across restores.
 - The windowed solver was not stressed by anybody but its author.
+
+## An unstable expected failure
+
+The test of withdrawals that all holders have lost emptied 14 of 15 disks, and passed unexpectedly in one full run. Of six further runs, three took over 200 s. The cause was not traced.
+It now deletes only those records, and watches the rule for 40 s instead of five intervals after its first warning. No second reader has checked that change.

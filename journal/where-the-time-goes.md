@@ -71,7 +71,7 @@ The holders had saved 0.35 s per node. But the stream of 40 announcements took t
 The machines of questions 1 and 2 differed by about a third, so only alternating runs on one set can tell. The pauses between admission slots and the wait after a joint close act only from 256 members on, or were wrong at 1,000, and have run only in the simulator.
 Both versions run three times with new seeds and no profiler, and once with 120 sessions. The series runs again, because its first run ended without a report.
 
-[The manual](../docs/performance.md#the-month-end-burst) has the figures of 4c75473d, with seeds 21 to 23. Every check passed, and every acknowledged input counted. Every burst of 40 of the new version took one slot.
+[The last section](#the-figures-of-4c75473d) has the figures of 4c75473d, with seeds 21 to 23. Every check passed, and every acknowledged input counted. Every burst of 40 of the new version took one slot.
 Four later changes did not run there: pacing only after two slow entries, the bounds for long outages, the statuses during a recovery, and [a short delay of responses](bugs/status-precedes-settling.md).
 
 | Burst with history, median of three | 0.5.0, s | Now | Limit, as in question 1 |
@@ -136,3 +136,35 @@ All three bursts took 8 to 9% more CPU, and their slowest acknowledgements 14 to
 
 The last alternation preceded two rounds of fixes, of which some cost 8% more CPU in one run. The main job's figure is defined on 1,000 nodes, where shards, vote sums and wide groups differ from those of one machine.
 The two releases alternate three times with `benchmarks.burst --runs 40,40`, on the 32 machines of [the release check](release-0.6.0-full-size.md).
+
+[The manual](../docs/performance.md#the-month-end-burst) has the figures of 41c71599, with seeds 41 to 43, for 80 core-hours. Every burst passed its check, refused no session and counted every acknowledged input.
+*Wrong guess:* that six runs fit the budget. A run took 166 to 215 s, and the limit ended the sixth before its second burst. That round was the slowest for both releases, and in its first burst 0.6.0 was slower than 0.5.0, at 5.0 against 4.0 s.
+
+The ratio of the p99 is 0.79 in two rounds, against 0.69 in three before the fixes, and that of the CPU 0.89 against about 0.9. Those are other machines, and 0.5.0 alone varied from 2.4 to 4.4 s, so these runs cannot separate the fixes' cost from noise.
+
+### The figures of 4c75473d
+
+| Seconds | 0.5.0 | 4c75473d | Ratio | Goal |
+|---|---|---|---|---|
+| p99 from close to result: realistic burst of 40 | 4.3, 2.6, 2.7 | 1.7, 1.9, 1.9 | 0.69 | 0.5 |
+| 40 new topics, just after the start | 3.6, 2.3, 3.9 | 2.7, 2.7, 2.2 | 0.75 | |
+| One session | 1.11, 1.05, 1.16 | 0.78, 0.79, 0.87 | 0.71 | 0.5 |
+| A burst with 20% paused | 3.4, 4.8, 5.8 | 2.6, 2.6, 2.8 | 0.53 | 0.48 |
+| 120 sessions at once, one run | 7.3 | 5.2 | 0.71 | 0.49 |
+| From the first of 40 files per member to the result | 27, 24, 28 | 22, 24, 22 | 0.83 | 0.4 |
+| The same with new topics | 44, 35, 43 | 37, 30, 40 | 0.86 | 0.36 |
+| The same for 120 files, one run | 77 | 69 | 0.9 | 0.33 |
+| p99 of the acknowledgements of those 40 files | 15.5, 12.8, 13.8 | 10.5, 11.4, 11.2 | 0.81 | 0.35 |
+| p99 of an acknowledgement in the rush | 2.0, 1.0, 1.5 | 0.7, 0.9, 1.1 | 0.58 | |
+| The same with new topics | 1.1, 1.2, 1.5 | 2.2, 2.3, 1.0 | **1.9** | |
+
+| Per node | 0.5.0 | 4c75473d |
+|---|---|---|
+| Acknowledged inputs counted | All | All |
+| CPU, one session; each of 40, ms | 1,059 to 1,098; 98 to 107 | 918 to 978; 86 to 97 |
+| MB sent, likewise | 2.1 to 2.4; 0.67 to 0.69 | 2.1 to 2.3; 0.57 to 0.60 |
+| Peak MB in a burst | 139 to 142 | 130 |
+| Busiest node in a burst: CPU-seconds; MB sent; MB written without parity; links | 9.7; 90; 96; 631 | 9.7; 87; 85; 617 |
+
+- The slowest single result of a burst took up to 4.8 s, and 10.4 s with 20% paused.
+- Running nodes answer none of a realistic burst's 40,000 requests with 503. With new topics or 20% paused, they answer up to 0.5%.

@@ -7,3 +7,4 @@
 - **Fix.** The stop first waits for those tasks, and aiohttp's connection errors are not logged.
 - **Cost.** An unfinished TLS handshake delays a stop by 0.2 s, and is then cancelled as before.
 - **Tests.** `tests/node/test_listener.py`.
+- **What remains.** On a busy machine the 0.2 s pass, and the task is cancelled as before: 1 of 48 stops did so on 1,000 nodes. Such a request is now a disconnection instead of a `request failed`, but aiohttp still logs its write. That has no test.

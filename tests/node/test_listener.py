@@ -3,14 +3,17 @@
 import asyncio
 import signal
 import socket
+from unittest.mock import Mock
 from urllib.parse import urlsplit
 
 import pytest
 import uvloop
 from aiohttp import web
 
+from peermean.errors import ConflictError
 from peermean.node.http.arrivals import add_arrival_tracker
 from peermean.node.http.listener import accept_connections
+from peermean.node.http.requests import check_client_connected
 from tests.node.support import read_log_events, run_cluster
 from tests.node.test_acknowledged_inputs import pause_nodes
 from tests.node.test_recovery import stop_node
@@ -85,3 +88,10 @@ def test_client_that_leaves_before_100_continue_causes_no_error(tmp_path):
         node.create_client().get_node()
         stop_node(node, signal.SIGTERM)
         assert not [event for event in read_log_events(node) if event.startswith("Error handling")]
+
+
+def test_closed_socket_of_an_open_transport_is_a_disconnection():
+    with socket.socket() as connection:
+        transport = Mock(is_closing=lambda: False, get_extra_info=lambda _: connection)
+    with pytest.raises(ConflictError, match="has closed the connection"):
+        check_client_connected(Mock(transport=transport))

@@ -3,10 +3,8 @@
 import asyncio
 from collections import namedtuple
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
 
 import msgspec
-import pytest
 
 from peermean.alliance.advice import MIN_DELAY_COUNT, advise_on_member
 from peermean.node.http.participation import (
@@ -98,17 +96,3 @@ def test_member_without_inputs_or_certified_votes_is_persistently_absent_only_if
 
     assert list_persistent_names(is_ready=False) == [name]
     assert list_persistent_names(is_ready=True) == []
-
-
-@pytest.mark.parametrize(("is_ready", "expected_counts"), [(True, []), (False, [1])])
-def test_member_without_an_input_or_a_certified_vote_is_absent_only_if_it_is_not_ready(
-    is_ready, expected_counts
-):
-    network = CheckedNetwork(MEMBER_COUNT, seed=1)
-    drop_frames(network, "Vote", MEMBER)
-    network.close_session(session_id := network.open_session(OTHERS))
-    network.simulation.wait_until_final(session_id, MEMBERS)
-    service, is_member_ready = create_session_service(network, [session_id]), AsyncMock(return_value=is_ready)
-    report = asyncio.run(build_participation_report(service, 1, {}, is_member_ready))
-    assert [member.absent_count for member in report.members] == expected_counts
-    is_member_ready.assert_awaited_once_with(network.roster.members[MEMBER].name)

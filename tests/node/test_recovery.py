@@ -148,12 +148,11 @@ def test_paused_member_is_excluded_reported_and_catches_up(cluster, clients):
     session_id, market = open_session(clients[:-1], seed=5)
     result = finish_session(clients[:-1], session_id, market)
     assert cluster.start() == []
-    absent = {member.name: member.absent_count for member in clients[0].get_report(1).members}
     paused.send_signal(signal.SIGCONT)
     assert list(result.excluded) == [paused.name]
     assert clients[-1].wait_for_result(session_id, TIMEOUT_SECONDS) == result
+    absent = {member.name: member.absent_count for member in clients[0].get_report(1).members}
     assert absent[paused.name] == 1
-    wait_until(lambda: not any(member.absent_count for member in clients[0].get_report(1).members))
 
 
 def test_stop_ends_paused_nodes_and_spares_a_process_with_a_stale_pid(cluster):

@@ -193,7 +193,6 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
 class MemberRecord(msgspec.Struct, frozen=True, kw_only=True):
     """One member's absences and accusations in the reported sessions.
 
-    `absent_count` counts the results with neither its input nor its signature, if its node is not ready now.
     `accusations` are part of certified results. `observations` are this node's own, and prove nothing.
     """
 

@@ -1,14 +1,13 @@
 """Summarizes who was absent, accused or slow in recent sessions.
 
-A result can lack both the input and the signature of a running member, because a certificate needs only a
-quorum. So such results count as absences only if the latest one is among them, and the member is not ready
-now. No step waits for an absent member, but a node that stays off shrinks every quorum's margin. An absence
-is persistent if it spans the latest closes of several days. The results of releases up to 0.4.0 name their
-absent members themselves. Light members are in neither list.
+A member is absent from a result that has neither its input nor its signature. That alone harms nobody: no
+step waits for it, and a certificate needs only a quorum. A node that stays off shrinks every quorum's margin,
+so an absence is persistent only if it spans the latest closes of several days, and the member is not ready
+now. The results of releases up to 0.4.0 name their absent members themselves. Light members are in neither
+list.
 """
 
 import asyncio
-import heapq
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
@@ -28,8 +27,6 @@ DAY_WINDOW_SECONDS = 20 * 3600
 """Results within this time count as one day. It is below 24 hours, so that daily sessions stay apart."""
 MAX_SAMPLES_PER_DAY = 4
 MAX_SCANNED_SESSION_COUNT = 2000
-MAX_PROBED_MEMBER_COUNT = 100
-"""Besides the persistently absent ones. Each probe can open a link."""
 
 _ABSENCE_PREFIX = "absent"
 _ACCUSATION_PREFIX = "invalid contribution"
@@ -40,8 +37,6 @@ class Participation(msgspec.Struct, frozen=True):
 
     counted: list[str]
     excluded: dict[str, str]
-    presumed_absent: tuple[str, ...] = ()
-    """Those that `excluded` calls absent only for the lack of a signature."""
 
     def list_excluded_names(self, reason_prefix: str) -> list[str]:
         return [name for name, reason in self.excluded.items() if reason.startswith(reason_prefix)]
@@ -61,29 +56,18 @@ async def build_participation_report(
         for row in {*covered_rows, *sampled_rows}
         if row.status == "done"
     }
-    covered_results = [results[row.id] for row in covered_rows if row.id in results]
-    presumed_counts = Counter(name for result in covered_results for name in result.presumed_absent)
-    latest_names = covered_results[-1].presumed_absent if covered_results else ()
-    probed_names = set(heapq.nlargest(MAX_PROBED_MEMBER_COUNT, latest_names, presumed_counts.__getitem__))
     report = summarize_participation(
         [sessions.get_session(row.id.hex()) for row in covered_rows],
-        covered_results,
+        [results[row.id] for row in covered_rows if row.id in results],
         [results[row.id] for row in sampled_rows],
         delays,
     )
 
     async def confirm_absence(record: MemberRecord) -> MemberRecord:
-        is_probed = record.is_persistently_absent or record.name in probed_names
-        if is_probed and not await is_member_ready(record.name):
-            return record
-        absent_count = record.absent_count - presumed_counts[record.name]
-        return replace(record, absent_count=absent_count, is_persistently_absent=False)
+        is_absent = record.is_persistently_absent and not await is_member_ready(record.name)
+        return replace(record, is_persistently_absent=is_absent)
 
-    records = [
-        record
-        for record in await asyncio.gather(*map(confirm_absence, report.members))
-        if record.absent_count or record.accusations or record.observations or record.name in delays
-    ]
+    records = await asyncio.gather(*map(confirm_absence, report.members))
     return replace(report, members=sorted(records, key=_get_sort_key))
 
 
@@ -107,13 +91,12 @@ async def _read_participation(sessions: SessionService, session_id: str) -> Part
         return result
     roster = sessions.get_roster(session_id)
     has_signed = decode_bitmap(outcome.certificate.quorum.signers, roster.member_count)
-    absent_names = tuple(
+    absent_names = (
         member.name
         for member, is_signer in zip(roster.members, has_signed, strict=True)
         if not is_signer and result.excluded.get(member.name) == NO_INPUT_REASON
     )
-    excluded = result.excluded | dict.fromkeys(absent_names, _ABSENCE_PREFIX)
-    return Participation(result.counted, excluded, absent_names)
+    return Participation(result.counted, result.excluded | dict.fromkeys(absent_names, _ABSENCE_PREFIX))
 
 
 def summarize_participation(

@@ -53,6 +53,8 @@ def get_socket(request: web.Request) -> socket.socket:
     if request.transport is None or request.transport.is_closing():
         raise _create_disconnection_error()
     connection: socket.socket = request.transport.get_extra_info("socket")
+    if connection.fileno() < 0:  # uvloop closes the socket of a cancelled accept, but not its transport.
+        raise _create_disconnection_error()
     return connection
 
 

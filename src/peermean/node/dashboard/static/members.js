@@ -34,12 +34,7 @@ function formatDelays(delays) {
 
 const REPORT_COLUMNS = [
   { title: "Member", key: "name", isText: true },
-  {
-    title: "Absent",
-    key: "absent_count",
-    description: "The results with neither an input nor a signature of a member whose node is not ready now.",
-    format: formatAbsences,
-  },
+  { title: "Absent", key: "absent_count", format: formatAbsences },
   { title: "Slow", key: "delays", isText: true, format: formatDelays },
   { title: "Certified accusations", key: "accusations", isText: true, format: (texts) => texts.join("; ") },
   { title: "Seen by this node only", key: "observations", isText: true, format: (texts) => texts.join("; ") },
@@ -55,7 +50,7 @@ function createReport() {
     const scope = `in the last ${formatCount(sessionCount, "finished session")}`;
     summary.textContent =
       members.length === 0
-        ? `No member is known to have been absent, slow or accused ${scope}.`
+        ? `No member was absent, slow or accused ${scope}.`
         : `Members that were absent, slow or accused ${scope}. ${ADVICE}`;
     table.element.hidden = members.length === 0;
     if (JSON.stringify(members) !== shownText) table.setRows(members);
