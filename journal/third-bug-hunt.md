@@ -46,3 +46,22 @@ The reviewers repaired their own finds. Only YF2, YG1, YG2, YH1, YH4, YI1 to YI3
 
 The test of withdrawals that all holders have lost emptied 14 of 15 disks, and passed unexpectedly in one full run. Of six further runs, three took over 200 s. The cause was not traced.
 It now deletes only those records, and watches the rule for 40 s instead of five intervals after its first warning. No second reader has checked that change.
+
+## The checks after the last fixes
+
+They ran on 41c71599 or 11fdda10, which differ by the participation report's revert and one error status.
+
+| Check | Result |
+|---|---|
+| The first tester's record of requests: 2 load runs and 9 recovery sequences | All passed |
+| The second tester's upgrades from all five releases on 12, 16 and 40 nodes | 14 of 15 passed. With 40 nodes, 0.2.0 itself rejected an input before the upgrade |
+| `check_live_upgrade` through all five releases, and from 0.5.0 with `--down` and `--amend`; the stalled, blocked and recovery upgrades | All passed. The stalled one first failed, because its helper sent `approve_terms` to 0.3.0 |
+| `make demo` in a fresh clone; the README's example from a wheel and from a git URL | Passed |
+| 109 reproduction scripts of 0.5.0's bugs | 104 passed, and none showed its bug. The other five failed in their setup |
+
+| Failed setup | Cause |
+|---|---|
+| Rolling exports; a lone carrier's markets | The product now refuses those setups |
+| A full root disk | Its mount hides the checkout. An adapted copy passed |
+| A long outage | A port was taken, and in a second run the busy host reached only 635 of 1,100 views, without a violation |
+| A cut-off organizer | One node was not ready at the new roster version after 120 s. **That is not explained:** its logs were deleted, and 16 further runs passed |

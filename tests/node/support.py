@@ -69,7 +69,7 @@ def archive_sessions(cluster, node):
     return asyncio.run(run_archiver())
 
 
-def open_session(clients, seed, lane_count=20):
+def open_session(clients, seed, lane_count=20, approves_terms=True):
     """Announce a session with its own topic and data, and submit every member's file."""
     indexes = [int(client.get_node().name[-4:]) for client in clients]
     market = generate_market(max(indexes) + 1, lane_count, seed)
@@ -77,7 +77,8 @@ def open_session(clients, seed, lane_count=20):
     for index, client in zip(indexes, clients, strict=True):
         client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
         # Each market has other ranges, and its costs can resemble an earlier one's by chance.
-        client.submit_file(session_id, market.get_csv(index), ReadOptions(approve_terms=session_id))
+        options = ReadOptions(approve_terms=session_id) if approves_terms else ReadOptions()
+        client.submit_file(session_id, market.get_csv(index), options)
     return session_id, market
 
 

@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 
 from peermean.alliance.drafts import RosterChanges
@@ -40,9 +41,10 @@ def stall_alliance(cluster, command):
         kill_nodes([node])
         shutil.rmtree(node.state_directory)
         subprocess.run([command, "cluster", "restart", "--directory", cluster.directory], check=True)
-    session_ids = [finish_session(clients, *open_session(clients, seed)).id for seed in (1, 2)]
+    open_old_session = partial(open_session, clients, approves_terms=False)  # That release has no approvals.
+    session_ids = [finish_session(clients, *open_old_session(seed)).id for seed in (1, 2)]
     exports = {session_id: clients[0].export_result(session_id) for session_id in session_ids}
-    stalled_id, _ = open_session(clients, seed=3)
+    stalled_id, _ = open_old_session(seed=3)
     kill_nodes(nodes)
     shutil.rmtree(nodes[6].state_directory)
     with contextlib.ExitStack() as resources:
