@@ -9,6 +9,14 @@ class InvalidInputError(PeermeanError):
     """A file, specification or argument is malformed or out of range."""
 
 
+class UnsupportedProtocolError(InvalidInputError):
+    """A roster or proposal has the protocol version `version`, which this release does not run."""
+
+    def __init__(self, message: str, version: int = 0) -> None:
+        super().__init__(message)
+        self.version = version
+
+
 class NotFoundError(PeermeanError):
     """The session or result is not known to this node."""
 

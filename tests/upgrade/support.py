@@ -23,7 +23,7 @@ def read_disks(path):
 
 
 def restart_from_disks(disks, seed=2, absent_members=(), **options):
-    simulation = Simulation(len(disks), seed, **options)
+    simulation = Simulation(len(disks), seed, protocol_version=6, **options)
     for node, disk in zip(simulation.nodes, disks, strict=True):
         simulation.crash(node.index)
         node.disk = dict(disk)

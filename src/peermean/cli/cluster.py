@@ -10,6 +10,7 @@ from peermean.cli.progress import show_activity
 from peermean.cluster.plan import LOOPBACK_HOST, create_plan
 from peermean.cluster.processes import Cluster, create_cluster
 from peermean.errors import InvalidInputError
+from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION
 
 app = typer.Typer(no_args_is_help=True, help="Run a test cluster.")
 
@@ -28,6 +29,9 @@ def start_cluster(
     light_member_count: Annotated[
         int, typer.Option("--light-members", min=0, help="Number of members that run no node.")
     ] = 0,
+    protocol_version: Annotated[
+        int, typer.Option(help="Choose the older one to run nodes of the previous release too.")
+    ] = NEWEST_PROTOCOL_VERSION,
     cheaters: Annotated[
         list[str] | None, typer.Option(metavar="STRATEGY=COUNT", help="Cheating nodes; repeatable.")
     ] = None,
@@ -60,6 +64,7 @@ def start_cluster(
             first_port,
             organizer_count,
             light_member_count,
+            protocol_version,
         )
         cluster = create_cluster(directory, plan, host_index)
         try:

@@ -18,6 +18,7 @@ import msgspec
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, UnavailableError
 from peermean.membership.identity import Identity
+from peermean.membership.protocols import IMPLIED_PROTOCOL_VERSION, get_protocol
 from peermean.membership.roster import Policy, Roster, create_local_roster
 from peermean.testing.cheaters import ORGANIZER_STRATEGIES
 from peermean.testing.placement import place_cheaters
@@ -41,6 +42,7 @@ class ClusterPlan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     organizer_count: int = 1
     """The first nodes are the organizers. Only the last can cheat, with one of `ORGANIZER_STRATEGIES`."""
     light_member_count: int = 0
+    protocol_version: int = IMPLIED_PROTOCOL_VERSION
     shares_rosters: bool = True
     """Whether a host's nodes have one roster directory. Otherwise each must learn of a version by itself."""
 
@@ -90,10 +92,11 @@ class ClusterPlan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     @cached_property
     def roster(self) -> Roster:
         indexes = range(self.node_count)
+        organizers = tuple(map(self.get_name, range(self.organizer_count)))
         return create_local_roster(
             [self.get_identity(index) for index in indexes],
             [f"{self.get_host(index)}:{self.get_peer_port(index)}" for index in indexes],
-            Policy(degree=self.degree, organizers=tuple(map(self.get_name, range(self.organizer_count)))),
+            Policy(degree=self.degree, organizers=organizers, protocol_version=self.protocol_version),
             str(self.seed).encode(),
             [self.get_any_identity(self.node_count + index) for index in range(self.light_member_count)],
         )
@@ -124,6 +127,7 @@ def create_plan(
     first_port: int | None = None,
     organizer_count: int = 1,
     light_member_count: int = 0,
+    protocol_version: int = IMPLIED_PROTOCOL_VERSION,
 ) -> ClusterPlan:
     """Choose a random seed and free ports, unless they are given. Several hosts must be given the same."""
     if len(hosts) > 1 and (seed is None or first_port is None):
@@ -140,6 +144,7 @@ def create_plan(
         api_host=api_host,
         organizer_count=organizer_count,
         light_member_count=light_member_count,
+        protocol_version=get_protocol(protocol_version).version,
     )
 
 

@@ -8,6 +8,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import asdict, force_setattr, replace
 
 from peermean.errors import InvalidInputError
+from peermean.membership.protocols import IMPLIED_PROTOCOL_VERSION
 
 Settings = TypeVar("Settings", bound=msgspec.Struct)
 
@@ -119,9 +120,13 @@ class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sessions: StoredSessionPolicy | UnsetType = UNSET
     """UNSET is not encoded, so a roster without this field keeps its ID and signatures."""
     membership: MembershipPolicy | UnsetType = UNSET
+    protocol_version: int | UnsetType = UNSET
+    """See `protocols`. Release 0.6.0 refuses a roster that has this field."""
 
     def __post_init__(self) -> None:
-        """A `min_data_age_days` of 0 is not encoded, so that the setting alters no roster that lacks it."""
+        """The implied values of these settings are not encoded, so they alter no roster that lacks them."""
+        if self.protocol_version == IMPLIED_PROTOCOL_VERSION:
+            force_setattr(self, "protocol_version", UNSET)
         if isinstance(self.sessions, SessionPolicy) and not self.sessions.min_data_age_days:
             sessions = StoredSessionPolicy(**asdict(self.sessions))
             force_setattr(self, "sessions", replace(sessions, min_data_age_days=UNSET))
@@ -137,11 +142,14 @@ class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         # The stored sessions of a roster without `max_grace_seconds` must stay valid.
         return SessionPolicy(**{"max_grace_seconds": MAX_GRACE_SECONDS} | msgspec.to_builtins(self.sessions))
 
+    def get_protocol_version(self) -> int:
+        return IMPLIED_PROTOCOL_VERSION if self.protocol_version is UNSET else self.protocol_version
+
     def list_settings(self) -> dict[str, Any]:
         """Return every effective setting by name, with those of the nested policies at the top level."""
         settings = asdict(self) | asdict(self.session_policy) | asdict(self.membership_policy)
         del settings["sessions"], settings["membership"]
-        return settings
+        return settings | {"protocol_version": self.get_protocol_version()}
 
 
 def validate_settings(policy: SessionPolicy | MembershipPolicy) -> None:

@@ -18,6 +18,7 @@ from peermean.membership.member import (
     verify_member,
 )
 from peermean.membership.policy import MIN_DEGREE, MembershipPolicy, Policy, validate_settings
+from peermean.membership.protocols import get_protocol
 from peermean.membership.shard_selection import MIN_SHARD_COUNT
 from peermean.membership.shards import ShardAssignment
 from peermean.membership.versions import LIGHT_SEED_SIZE, Roster, RosterDocument, RosterDraft
@@ -54,6 +55,7 @@ def _require_distinct(records: tuple[Record, ...], field: str) -> None:
 
 
 def _validate_policy(policy: Policy, names: set[str], member_count: int) -> None:
+    get_protocol(policy.get_protocol_version())
     if not MIN_DEGREE <= policy.degree <= MAX_DEGREE:
         raise InvalidInputError(f"degree is {policy.degree}, expected {MIN_DEGREE} to {MAX_DEGREE}")
     if not policy.degree < member_count <= MAX_MEMBER_COUNT:

@@ -23,6 +23,7 @@ from peermean.membership.member import LightMember, Member, Record, compute_memb
 from peermean.membership.placements import LIGHT_SEED_SIZE as LIGHT_SEED_SIZE
 from peermean.membership.placements import Placements
 from peermean.membership.policy import Policy
+from peermean.membership.protocols import get_protocol
 from peermean.membership.shard_selection import select_shards
 from peermean.membership.shards import ShardAssignment
 
@@ -152,6 +153,7 @@ class Roster:
         self.members = self.draft.members
         self.member_count = len(self.members)
         self.policy = self.draft.policy
+        self.protocol = get_protocol(self.policy.get_protocol_version())
         self.light_members = self.draft.get_extension().light_members
         self.total_member_count = self.member_count + len(self.light_members)
         liar_count = self.policy.membership_policy.light_liar_share * len(self.light_members)

@@ -8,10 +8,13 @@ from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Any, cast
 
+from msgspec.structs import replace
+
 from peermean.decoding import ProtocolViolationError
 from peermean.errors import NotFoundError
 from peermean.membership.identity import Identity
-from peermean.membership.roster import Roster
+from peermean.membership.protocols import IMPLIED_PROTOCOL_VERSION
+from peermean.membership.roster import Roster, create_local_roster
 from peermean.node.runtime.batches import ROSTER_TAG_SIZE, get_roster_tag
 from peermean.node.runtime.host import get_key_prefix
 from peermean.protocol.core.host import LOCK_PREFIX, Host
@@ -163,6 +166,7 @@ class AmendingSimulation(Simulation):
         seed: int,
         member_classes: Mapping[int, type[Engine]] | None = None,
         organizer_count: int = 2,
+        protocol_version: int = IMPLIED_PROTOCOL_VERSION,
     ) -> None:
         self.member_classes = dict(member_classes or {})
         self.addresses: dict[str, int] = {}
@@ -170,9 +174,20 @@ class AmendingSimulation(Simulation):
         """Per member. Like the real directory, it survives the loss of the member's disk."""
         self.roster_violation_count = 0
         self._member_class = cast(type[Engine], partial(SimulatedMember, self))
-        super().__init__(member_count, seed, organizer_count=organizer_count, engine_class=self._member_class)
+        super().__init__(
+            member_count,
+            seed,
+            organizer_count=organizer_count,
+            engine_class=self._member_class,
+            protocol_version=protocol_version,
+        )
 
     def _start_nodes(self) -> None:
+        if (version := self.roster.protocol.version) != IMPLIED_PROTOCOL_VERSION:
+            # Successors inherit only the protocol version of the document.
+            addresses = [member.address for member in self.roster.members]
+            policy = replace(self.roster.policy, protocol_version=version)
+            self.roster = create_local_roster(self.identities, addresses, policy)
         self.identities = list(self.identities)
         for node in self.nodes:
             self.addresses[self.identities[node.index].name] = node.index

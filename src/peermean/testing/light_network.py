@@ -16,7 +16,7 @@ from peermean.statistics.submission import Submission
 from peermean.testing.freight import Market, generate_market
 from peermean.testing.input_call import InputCall
 from peermean.testing.simulated_node import SimulatedNode
-from peermean.testing.simulator import Simulation
+from peermean.testing.simulator import Simulation, override_protocol
 
 
 class LightSimulation(Simulation):
@@ -34,7 +34,8 @@ class LightSimulation(Simulation):
             Identity.from_seed(f"light-{member:04d}", member.to_bytes(32)) for member in self.light_members
         ]
         addresses = [member.address for member in self.roster.members]
-        self.roster = create_local_roster(self.identities, addresses, self.roster.policy, 0, light_identities)
+        roster = create_local_roster(self.identities, addresses, self.roster.policy, 0, light_identities)
+        self.roster = override_protocol(roster, self.roster.protocol.version)
         self.identities = [*self.identities, *light_identities]
         super()._start_nodes()
         self.nodes += [

@@ -7,6 +7,7 @@ from peermean.membership.amendments import Amendment, apply_decision
 from peermean.membership.changes import RosterChanges
 from peermean.membership.identity import Identity
 from peermean.membership.proposals import create_proposal
+from peermean.membership.protocols import IMPLIED_PROTOCOL_VERSION
 from peermean.membership.roster import Roster
 from peermean.protocol.components.runtime import Runtime
 from peermean.protocol.core.host import LOCK_PREFIX, Host
@@ -28,7 +29,12 @@ class ProposalNetwork:
     """`settings` are those of `Policy.list_settings`. Amendments must keep the set of full members."""
 
     def __init__(self, member_count: int, seed: int = 0, **settings: Any) -> None:
-        self.simulation = Simulation(member_count, seed, engine_class=cast(Any, ProposalEngine))
+        self.simulation = Simulation(
+            member_count,
+            seed,
+            engine_class=cast(Any, ProposalEngine),
+            protocol_version=IMPLIED_PROTOCOL_VERSION,
+        )
         self.simulation.identities = list(self.simulation.identities)
         self.members = range(member_count)
         if settings:

@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from functools import lru_cache, partial
 
 from peermean.membership.identity import Identity
+from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION, get_protocol
 from peermean.membership.roster import Policy, Roster, create_local_roster
 from peermean.network.limits import TransportLimits
 from peermean.protocol.engine.engine import Engine
@@ -51,6 +52,20 @@ def create_members(
     return identities, create_local_roster(identities, addresses, policy, generator.randbytes(32))
 
 
+@lru_cache(maxsize=8)
+def override_protocol(roster: Roster, protocol_version: int) -> Roster:
+    """Return `roster` with another `protocol`, but the same document.
+
+    Changing the policy would change the ID, graph and shards. This way a seed gives one topology under every
+    protocol version. A successor has the protocol version of the document.
+    """
+    if roster.protocol.version == protocol_version:
+        return roster
+    overridden = Roster(roster.document, roster.roster_id)
+    overridden.protocol = get_protocol(protocol_version)
+    return overridden
+
+
 @dataclass
 class _Link:
     """One direction of a connection. Frames of an earlier generation are lost."""
@@ -74,19 +89,21 @@ class Simulation:
         organizer_count: int = 1,
         resources: Resources = UNLIMITED_RESOURCES,
         engine_class: type[Engine] | None = None,
+        protocol_version: int = NEWEST_PROTOCOL_VERSION,
     ) -> None:
         self.engine_class = engine_class or Engine
         self.resources = resources
         self.random = random.Random(seed)
         self.now_seconds = 0.0
         self.max_delay_seconds = max_delay_seconds
-        self.identities, self.roster = create_members(
+        self.identities, roster = create_members(
             member_count,
             degree,
             roster_seed,
             organizer_count,
             round(resources.outbound_only_share * member_count),
         )
+        self.roster = override_protocol(roster, protocol_version)
         self.frame_listeners: list[Callable[[int, int, bytes], None]] = []
         """Called with source, destination and content of every frame that is sent."""
         self.write_listeners: list[Callable[[int, str], None]] = []

@@ -1,0 +1,51 @@
+"""The protocol versions that this release runs (journal/protocol-versions.md).
+
+The policy setting `protocol_version` selects a row, and `Roster.protocol` is that row. A change of the
+setting seals the chain, so a chain and each of its sessions have one protocol version for their lifetime.
+
+Whatever the previous release would refuse or misread is a field of `Protocol`. Code reads that field, and
+never compares `version`. A released row never changes. Deleting a row deletes each field that has one value
+in the remaining rows, with the code for its other value.
+"""
+
+from dataclasses import dataclass
+
+from peermean.errors import UnsupportedProtocolError
+
+IMPLIED_PROTOCOL_VERSION = 6
+"""That of a roster without `protocol_version`, which releases up to 0.6.0 wrote."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Protocol:
+    version: int
+    first_release: str
+    """The oldest release of peermean that runs it."""
+
+
+PROTOCOLS = {
+    protocol.version: protocol
+    for protocol in (
+        Protocol(
+            version=6,
+            first_release="0.6.0",
+        ),
+        Protocol(
+            version=7,
+            first_release="0.7.0",
+        ),
+    )
+}
+OLDEST_PROTOCOL_VERSION = min(PROTOCOLS)
+NEWEST_PROTOCOL_VERSION = max(PROTOCOLS)
+
+
+def get_protocol(version: int) -> Protocol:
+    """Raise UnsupportedProtocolError unless this release runs protocol `version`."""
+    if version not in PROTOCOLS:
+        raise UnsupportedProtocolError(
+            f"protocol_version is {version}, but this release of peermean runs only "
+            f"{' and '.join(map(str, PROTOCOLS))}",
+            version,
+        )
+    return PROTOCOLS[version]
