@@ -123,3 +123,16 @@ def test_new_index_does_not_load_the_previous_machine_code(tmp_path):
     assert call_installed_kernel(tmp_path) == 2
     data_file.write_bytes(previous_data)
     assert call_installed_kernel(tmp_path) == 2
+
+
+def test_edited_function_of_the_importing_program_is_recompiled(tmp_path):
+    script = """
+import importlib, pathlib, peermean.kernel_cache
+source = "import numba\\n@numba.njit(cache=True)\\ndef add_fuel(cost):\\n    return cost * {}\\n"
+pathlib.Path("model.py").write_text(source.format("1.25"))
+module = importlib.import_module("model")
+module.add_fuel(1000.0)
+pathlib.Path("model.py").write_text(source.format("1.500"))
+print(importlib.reload(module).add_fuel(1000.0))
+"""
+    assert float(subprocess.check_output([sys.executable, "-B", "-c", script], cwd=tmp_path)) == 1500

@@ -48,7 +48,7 @@ def write_file_atomically(path: Path, data: bytes, mode: int = 0o644) -> None:
         with os.fdopen(descriptor, "wb") as file:
             file.write(data)
             file.flush()
-            os.fchmod(descriptor, mode)
+            os.chmod(temporary_path, mode)
             os.fsync(descriptor)
         os.replace(temporary_path, path)
     except BaseException:
@@ -70,7 +70,10 @@ def create_directory(path: Path, mode: int = 0o777) -> None:
 
 
 def sync_directory(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        descriptor = os.open(path, os.O_RDONLY)
+    except PermissionError:  # Windows opens no directory, and Linux none without read permission.
+        return
     try:
         os.fsync(descriptor)
     finally:

@@ -29,6 +29,7 @@ MAX_WORKER_COUNT = 6
 """Each worker repeats the imports and the compilation of inlined functions, so more gain little."""
 _CHECKSUM_SIZE = 4
 _PACKAGE_DIRECTORY = Path(__file__).parent
+_get_numba_source_stamp = caching._SourceFileBackedLocatorMixin.get_source_stamp
 _logger = logging.getLogger(__name__)
 
 
@@ -62,12 +63,14 @@ class _CheckedCacheFile(caching.IndexDataCacheFile):  # type: ignore[misc]
         return zlib.crc32(data, zlib.crc32(repr(self._source_stamp).encode())).to_bytes(_CHECKSUM_SIZE)
 
 
-def _compute_source_stamp(locator: Any) -> bytes:
+def _compute_source_stamp(locator: Any) -> object:
     """A kernel contains functions and constants of other files, which numba's own stamp ignores.
 
     They are in `crypto` or in the kernel's own package. `__init__.py` has the release, which covers the rest.
     """
     source_file = Path(locator._py_file)
+    if not source_file.is_relative_to(_PACKAGE_DIRECTORY):  # The importing program may edit and reload it.
+        return _get_numba_source_stamp(locator)
     packages = [path for path in source_file.parents if path.parent == _PACKAGE_DIRECTORY]
     files = source_file, _PACKAGE_DIRECTORY / "__init__.py"
     return b"".join(map(_hash_sources, (*files, _PACKAGE_DIRECTORY / "crypto", *packages)))

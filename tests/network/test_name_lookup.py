@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import threading
+from contextlib import contextmanager
 
 import pytest
 
@@ -57,12 +58,28 @@ def test_failed_lookup_is_reported_and_repeated(looked_up_hosts):
     assert looked_up_hosts == ["unknown.invalid"] * 2
 
 
-def test_each_address_is_tried_and_the_last_error_is_raised(looked_up_hosts):
-    async def refuse_connection(ip, port):
-        addresses.append((ip, port))
-        raise ConnectionRefusedError(ip)
+def test_error_names_each_address_that_refuses(looked_up_hosts):
+    with socket.socket() as unused:
+        unused.bind(("0.0.0.0", 0))
+        address = f"running.invalid:{unused.getsockname()[1]}"
+        with pytest.raises(ConnectionRefusedError, match=r"127\.0\.0\.2.*127\.0\.0\.1"):
+            asyncio.run(connect_to_address(address, asyncio.open_connection))
 
-    addresses = []
-    with pytest.raises(ConnectionRefusedError, match=r"127\.0\.0\.1"):
-        asyncio.run(connect_to_address("running.invalid:7400", refuse_connection))
-    assert addresses == [("127.0.0.2", 7400), ("127.0.0.1", 7400)]
+
+@contextmanager
+def drop_connections(ip, port):
+    """Fill the accept queue of `ip` and `port`, so that the kernel drops each further SYN."""
+    with socket.create_server((ip, port), backlog=0), socket.socket() as queued:
+        queued.connect((ip, port))
+        yield
+
+
+@run_with_network
+async def test_link_uses_the_second_address_if_the_first_drops_packets(network, looked_up_hosts):
+    alice, bob = await network.start_endpoint("alice"), await network.start_endpoint("bob")
+    named_bob = bob.identity.describe_member(f"running.invalid:{bob.transport.listen_port}")
+    with drop_connections("127.0.0.2", bob.transport.listen_port):
+        for endpoint in (alice, bob):
+            endpoint.transport.set_members([alice.member, named_bob], [])
+        alice.transport.send_frames("bob", [b"frame"])
+        await wait_until(lambda: bob.frames["alice"] == [b"frame"])

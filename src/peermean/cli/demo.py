@@ -7,20 +7,23 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import numpy as np
 import typer
 
 from peermean.cli.common import print_table
+from peermean.cli.host_check import check_node_host
 from peermean.cli.progress import show_activity
-from peermean.cluster.plan import ClusterPlan, create_plan
-from peermean.cluster.processes import Cluster, create_cluster
 from peermean.errors import PeermeanError
 from peermean.files.reports.results import describe_protections
 from peermean.statistics.results import SessionResult
 from peermean.testing.freight import CENTS_PER_DOLLAR, MAX_VOLUME, Market, generate_market
+
+if TYPE_CHECKING:
+    from peermean.cluster.plan import ClusterPlan
+    from peermean.cluster.processes import Cluster
 
 CHEATERS = {"out-of-range": 1, "max-input": 1, "drift": 1, "equivocate": 1}
 PERIODS = ("2027-01", "2027-02", "2027-03")
@@ -36,6 +39,10 @@ def run_demo(
     seed: Annotated[int, typer.Option(min=0, help="Determines the graph and the freight data.")] = 1,
 ) -> None:
     """Run three months on a temporary cluster with cheaters, a paused node and a killed node."""
+    check_node_host()
+    from peermean.cluster.plan import create_plan
+    from peermean.cluster.processes import create_cluster
+
     signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
     with tempfile.TemporaryDirectory(prefix="peermean-demo-") as directory, ExitStack() as resources:
         with _report_step(f"Starting {node_count} node processes, {sum(CHEATERS.values())} of them cheaters"):
@@ -60,7 +67,7 @@ def _report_step(description: str) -> Iterator[None]:
 
 
 class _Demo:
-    def __init__(self, plan: ClusterPlan, cluster: Cluster, resources: ExitStack) -> None:
+    def __init__(self, plan: "ClusterPlan", cluster: "Cluster", resources: ExitStack) -> None:
         self._plan = plan
         self._cluster = cluster
         self._clients = [resources.enter_context(node.create_client()) for node in cluster.nodes]

@@ -16,6 +16,7 @@ from peermean.cli.common import (
     print_table,
 )
 from peermean.cli.doctor import DEFAULT_PROBE_SECONDS
+from peermean.cli.host_check import check_node_host
 from peermean.cli.sessions import SHORT_ID_LENGTH
 from peermean.client import Client
 from peermean.errors import ForbiddenError, UnavailableError
@@ -27,6 +28,7 @@ app = typer.Typer(no_args_is_help=True, help="Run and inspect your node.")
 def run_configured_node(config_file: ConfigOption = DEFAULT_CONFIG_FILE) -> None:
     """Run the node in the foreground until SIGTERM or SIGINT. It logs JSON lines to stderr."""
     config = load_config(config_file)
+    check_node_host()
     from peermean.kernel_cache import import_kernels
 
     import_kernels("peermean.node.process")

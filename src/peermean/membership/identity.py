@@ -5,6 +5,7 @@ After a key rotation, the key file also keeps the earlier seeds, for sessions of
 
 import secrets
 import stat
+import tempfile
 from functools import cached_property
 from pathlib import Path
 from typing import Self
@@ -57,7 +58,7 @@ class Identity:
         """Read a key file. Refuse one that other users can access."""
         key_file = load_document(path, _KeyFile, "key file")
         mode = stat.S_IMODE(path.stat().st_mode)
-        if mode & 0o077:
+        if mode & 0o077 and _has_file_modes():
             raise InvalidInputError(f"key file {path} has mode {mode:04o}; run: chmod 600 {path}")
         return cls(key_file.name, key_file.seed, key_file.retired_seeds)
 
@@ -137,3 +138,12 @@ class Identity:
 
     def _sign_certificate(self) -> bytes:
         return self.sign(encode_certificate_body(self.signing_key))
+
+
+def _has_file_modes() -> bool:
+    """Whether a private file's mode shows that. Windows reports 0666 regardless of the ACL."""
+    try:
+        with tempfile.NamedTemporaryFile() as file:
+            return not Path(file.name).stat().st_mode & 0o077
+    except OSError:
+        return True

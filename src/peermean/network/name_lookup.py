@@ -8,13 +8,17 @@ import asyncio
 import socket
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
-from contextlib import suppress
 from threading import Thread
 from typing import TypeVar
+
+import aiohappyeyeballs
 
 from peermean.addresses import is_ip_address, parse_address
 
 T = TypeVar("T")
+
+CONNECTION_ATTEMPT_DELAY_SECONDS = 0.25
+"""After this time without an answer, a host's next IP address is dialed as well. RFC 8305 recommends it."""
 
 _running_lookups: dict[str, Future[list[str]]] = {}
 """By host name. Like its threads, it outlives a restart within the process."""
@@ -35,14 +39,26 @@ async def resolve_host(host: str) -> list[str]:
     return await asyncio.wrap_future(lookup)
 
 
-async def connect_to_address(address: str, connect: Callable[[str, int], Awaitable[T]]) -> T:
-    """Call `connect` with each IP address and the port of `address`, until it raises no OSError."""
+async def connect_to_address(address: str, connect: Callable[..., Awaitable[T]]) -> T:
+    """Connect to whichever IP address of `address` answers first.
+
+    `connect` takes a host and a port, or `sock`, as `asyncio.open_connection` does.
+    """
     host, port = parse_address(address)
-    *earlier_ips, last_ip = await resolve_host(host)
-    for ip in earlier_ips:
-        with suppress(OSError):
-            return await connect(ip, port)
-    return await connect(last_ip, port)
+    ips = await resolve_host(host)
+    if len(ips) == 1:
+        return await connect(ips[0], port)
+    candidates = [
+        (get_address_family(ip), socket.SOCK_STREAM, socket.IPPROTO_TCP, "", (ip, port)) for ip in ips
+    ]
+    connection = await aiohappyeyeballs.start_connection(
+        candidates, happy_eyeballs_delay=CONNECTION_ATTEMPT_DELAY_SECONDS
+    )
+    return await connect(sock=connection)
+
+
+def get_address_family(ip: str) -> socket.AddressFamily:
+    return socket.AF_INET6 if ":" in ip else socket.AF_INET
 
 
 def _run_lookup(host: str, lookup: Future[list[str]]) -> None:

@@ -6,15 +6,21 @@ of members that connect. Both ends then compare the peer's certificate with the 
 """
 
 import os
+import secrets
 import ssl
+import sys
+import tempfile
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
 
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from peermean.crypto.signatures import SIGNATURE_SIZE
 from peermean.crypto.tls_certificates import compute_subject_name, encode_certificate, extract_public_key
+from peermean.errors import UnavailableError
 from peermean.membership.identity import Identity
 from peermean.membership.member import LightMember, Member
 
@@ -128,13 +134,30 @@ def _create_context(
     context.options &= ~ssl.OP_ENABLE_MIDDLEBOX_COMPAT
     context.set_ecdh_curve(KEY_EXCHANGE_GROUP)
     context.set_alpn_protocols(protocols)
-    key = Ed25519PrivateKey.from_private_bytes(identity.signing_seed).private_bytes(
-        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-    )
-    chain = ssl.DER_cert_to_PEM_cert(certificate or identity.certificate).encode()
-    with _open_pipe(chain) as chain_path, _open_pipe(key) as key_path:
-        context.load_cert_chain(chain_path, key_path)
+    key = Ed25519PrivateKey.from_private_bytes(identity.signing_seed)
+    _load_chain(context, ssl.DER_cert_to_PEM_cert(certificate or identity.certificate).encode(), key)
     return context
+
+
+def _load_chain(context: ssl.SSLContext, chain: bytes, key: Ed25519PrivateKey) -> None:
+    """Use pipes, which work on a full disk. Without /dev/fd, use a file whose password stays in memory."""
+    encode_key = partial(key.private_bytes, serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8)
+    if sys.platform != "win32":
+        with (
+            suppress(FileNotFoundError),  # On Linux, /dev/fd is a link into /proc.
+            _open_pipe(chain) as chain_path,
+            _open_pipe(encode_key(serialization.NoEncryption())) as key_path,
+        ):
+            context.load_cert_chain(chain_path, key_path)
+            return
+    password = secrets.token_hex(32).encode()
+    try:
+        with tempfile.TemporaryDirectory(prefix="peermean-tls-", ignore_cleanup_errors=True) as directory:
+            path = Path(directory, "chain.pem")
+            path.write_bytes(chain + encode_key(serialization.BestAvailableEncryption(password)))
+            context.load_cert_chain(path, password=password)
+    except OSError as error:
+        raise UnavailableError(f"cannot write a temporary file for the TLS certificate: {error}") from error
 
 
 @contextmanager
