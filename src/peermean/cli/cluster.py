@@ -1,16 +1,19 @@
 """`peermean cluster`: test clusters in which every node is its own process."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from peermean.addresses import LOOPBACK_HOST
 from peermean.cli.common import JsonOption, print_json, print_table
+from peermean.cli.host_check import check_node_host
 from peermean.cli.progress import show_activity
-from peermean.cluster.plan import LOOPBACK_HOST, create_plan
-from peermean.cluster.processes import Cluster, create_cluster
 from peermean.errors import InvalidInputError
 from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION
+
+if TYPE_CHECKING:
+    from peermean.cluster.processes import Cluster
 
 app = typer.Typer(no_args_is_help=True, help="Run a test cluster.")
 
@@ -52,6 +55,10 @@ def start_cluster(
     ] = None,
 ) -> None:
     """Create a cluster, start its nodes, and return when they are ready."""
+    check_node_host()
+    from peermean.cluster.plan import create_plan
+    from peermean.cluster.processes import create_cluster
+
     cheater_counts = _parse_cheaters(cheaters or [])
     with show_activity(f"Starting {node_count} nodes"):
         plan = create_plan(
@@ -85,7 +92,7 @@ def restart_nodes(
 ) -> None:
     """Start dead nodes again, and return when they are ready."""
     with show_activity("Starting dead nodes"):
-        started_names = Cluster(directory).start(names or ())
+        started_names = _open_cluster(directory).start(names or ())
     print(f"Nodes started: {len(started_names)}")
 
 
@@ -93,7 +100,7 @@ def restart_nodes(
 def stop_cluster(directory: DirectoryOption) -> None:
     """Stop every node, paused ones included. The directory is kept."""
     with show_activity("Stopping nodes"):
-        Cluster(directory).stop()
+        _open_cluster(directory).stop()
     print("All nodes have stopped")
 
 
@@ -102,12 +109,21 @@ def show_cluster(directory: DirectoryOption, as_json: JsonOption = False) -> Non
     """List the nodes, with the pid of each that has a process."""
     columns = ("name", "pid", "api_url", "cheater")
     rows = [
-        (node.name, node.get_running_pid(), node.api_url, node.cheater) for node in Cluster(directory).nodes
+        (node.name, node.get_running_pid(), node.api_url, node.cheater)
+        for node in _open_cluster(directory).nodes
     ]
     if as_json:
         print_json([dict(zip(columns, row, strict=True)) for row in rows])
     else:
         print_table(columns, rows)
+
+
+def _open_cluster(directory: Path) -> "Cluster":
+    """The import is late, because `peermean --help` loads this module on every platform."""
+    check_node_host()
+    from peermean.cluster.processes import Cluster
+
+    return Cluster(directory)
 
 
 def _parse_cheaters(arguments: list[str]) -> dict[str, int]:

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from peermean.addresses import LOOPBACK_HOST
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, UnavailableError
 from peermean.membership.identity import Identity
@@ -23,7 +24,6 @@ from peermean.membership.roster import Policy, Roster, create_local_roster
 from peermean.testing.cheaters import ORGANIZER_STRATEGIES
 from peermean.testing.placement import place_cheaters
 
-LOOPBACK_HOST = "127.0.0.1"
 PORTS_PER_NODE = 2
 PORT_RANGE = range(10_000, 32_768)
 """Below Linux's ephemeral ports, so that no outgoing connection takes the port of a stopped node."""

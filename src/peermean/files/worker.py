@@ -8,7 +8,6 @@ import contextlib
 import importlib
 import os
 import pickle
-import resource
 import signal
 import sys
 from collections.abc import Callable, Sequence
@@ -33,7 +32,10 @@ class WorkerRequest(NamedTuple):
     max_cpu_seconds: float
 
 
-def _lower_limit(kind: int, value: int) -> None:
+def _lower_limit(name: str, value: int) -> None:
+    import resource  # A light member imports this module's constants, and Windows lacks `resource`.
+
+    kind = getattr(resource, name)
     current, _ = resource.getrlimit(kind)
     limit = value if current == resource.RLIM_INFINITY else min(value, current)
     resource.setrlimit(kind, (limit, limit))
@@ -41,7 +43,7 @@ def _lower_limit(kind: int, value: int) -> None:
 
 def main() -> None:
     os.nice(_NICENESS)
-    _lower_limit(resource.RLIMIT_CORE, 0)  # A core dump would contain the costs.
+    _lower_limit("RLIMIT_CORE", 0)  # A core dump would contain the costs.
     request: WorkerRequest = pickle.load(sys.stdin.buffer)
     signal.setitimer(signal.ITIMER_PROF, request.max_cpu_seconds)  # SIGPROF also ends a native call.
     for name in request.module_names:
@@ -50,7 +52,7 @@ def main() -> None:
     response: object = LimitExceededError(
         f"reading the file takes more than {request.max_memory_bytes // 2**20} MiB of memory; {LIMIT_HINT}"
     )
-    _lower_limit(resource.RLIMIT_AS, psutil.Process().memory_info().vms + request.max_memory_bytes)
+    _lower_limit("RLIMIT_AS", psutil.Process().memory_info().vms + request.max_memory_bytes)
     try:
         with contextlib.suppress(MemoryError):
             response = request.call()
