@@ -1,6 +1,7 @@
 """Without approval, no field of an announcement lets its organizer search for a member's values."""
 
 import asyncio
+import hashlib
 import itertools
 
 import msgspec
@@ -13,10 +14,11 @@ from peermean.files.costs.submissions import parse_file
 from peermean.files.options import parse_read_options
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.markets import Market
-from peermean.statistics.spec import Objective, SessionSpec
+from peermean.statistics.spec import Objective, SessionSpec, encode_spec
 from peermean.testing.freight import generate_market
 
 SESSION_ID = "5e" * 32
+"""As a value of `approve_terms`, it stands for the ID of the session that is read."""
 LANE_NAMES = ("CHI-ATL", "CHI-HOU", "DAL-ATL", "DAL-HOU")
 SECRETS = (1300, 1500, 1700)
 THRESHOLDS = (1200, 1300, 1400, 1500, 1600, 1700, 1800)
@@ -38,13 +40,20 @@ def create_spec(lane=(), objective=(), **fields):
     return msgspec.convert(document | {"objective": dict(objective) or None}, SessionSpec)
 
 
-def read_file(store, text, spec, **options):
+def compute_session_id(spec):
+    return hashlib.sha256(encode_spec(spec)).hexdigest()
+
+
+def read_file(store, text, spec, is_dry_run=False, **options):
     data = text.encode()
 
     async def read(terms, options, checks_limits):
         return parse_file(data, terms, options, None, None if checks_limits else terms.catalog.bounds)
 
-    upload = Upload(SESSION_ID, data, parse_read_options(options))
+    session_id = compute_session_id(spec)
+    if options.get("approve_terms") in (SESSION_ID, SESSION_ID[:16], SESSION_ID[:15]):
+        options["approve_terms"] = session_id[: len(options["approve_terms"])]
+    upload = Upload(session_id, data, parse_read_options(options), is_dry_run=is_dry_run)
     return asyncio.run(TermsStore(store).read_input(spec, upload, read)).submission
 
 
@@ -230,10 +239,49 @@ def test_refusal_names_the_change_and_an_approval_lasts():
     store, text, spec = MemoryStore(), "lane,cost\nCHI-ATL,1500\n", create_spec({"max": 1800})
     read_file(store, text, create_spec())
     for options in ({}, {"approve_terms": "6f" * 32}, {"approve_terms": SESSION_ID[:15]}):
-        with pytest.raises(InvalidInputError, match=f"max of lane 'CHI-ATL'.*approve_terms to {'5e' * 8}$"):
+        pattern = f"max of lane 'CHI-ATL'.*approve_terms to {compute_session_id(spec)[:16]}$"
+        with pytest.raises(InvalidInputError, match=pattern):
             read_file(store, text, spec, **options)
     assert read_lanes(store, text, spec, approve_terms=SESSION_ID[:16]) == [0]
     assert read_lanes(store, text, create_spec({"max": 1800}, topic="reefer", period="2027-02")) == [0]
+
+
+CHANGED_TERMS = [
+    ("lane,cost\nCHI-ATL,1500\n", create_spec({"max": 1800})),
+    ("from,to,cost\n60601,30303,1500\n", create_spec(markets=MARKETS)),
+]
+
+
+@pytest.mark.parametrize(("text", "spec"), CHANGED_TERMS)
+def test_dry_run_approves_nothing(text, spec):
+    store = MemoryStore()
+    read_file(store, "lane,cost\nCHI-ATL,1500\n", create_spec())
+    assert read_lanes(store, text, spec, is_dry_run=True, approve_terms=SESSION_ID) == [0]
+    assert read_lanes(store, text, spec, is_dry_run=True) is None
+    assert read_lanes(store, text, spec) is None
+
+
+def test_dry_run_of_other_costs_does_not_approve_a_range():
+    store, text, spec = MemoryStore(), *CHANGED_TERMS[0]
+    read_file(store, text, create_spec())
+    assert read_lanes(store, "lane,cost\nCHI-ATL,500\n", spec, is_dry_run=True) == [0]
+    assert read_lanes(store, text, spec) is None
+
+
+def test_limits_of_a_dry_run_cannot_be_varied_afterward():
+    store, text, spec = MemoryStore(), *CHANGED_TERMS[0]
+    read_file(store, text, create_spec(), is_dry_run=True)
+    assert read_lanes(store, text, spec) is None
+
+
+@pytest.mark.parametrize(("text", "spec"), CHANGED_TERMS)
+def test_approval_of_a_session_covers_only_its_terms(text, spec):
+    store = MemoryStore()
+    read_file(store, "lane,cost\nCHI-ATL,1500\n", create_spec())
+    TermsStore(store).approve_session(compute_session_id(spec), spec)
+    other_spec = create_spec({"max": 1700}, markets=[MARKETS[0] | {"locations": ["607"]}])
+    assert read_lanes(store, text, other_spec) is None
+    assert read_lanes(store, text, spec) == [0]
 
 
 @pytest.mark.parametrize("options", [{}, {"approve_terms": SESSION_ID}])

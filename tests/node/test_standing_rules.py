@@ -121,8 +121,8 @@ def test_markets_of_a_first_session_need_an_approval(cluster, member):
     write_file(cluster, "markets", text := "lane,cost\nL-M,2750\n")
     markets = [{"market": "A", "locations": ["L"]}, {"market": "B", "locations": ["M"]}]
     session_id = announce_session(cluster, "markets", names=["A-B"], markets=markets)
-    assert f"approve_terms set to {session_id[:16]}" in wait_for_rejection(member, session_id)
-    member.preview_file(session_id, text.encode(), ReadOptions(approve_terms=session_id[:16]))
+    assert f"session terms {session_id[:16]}" in wait_for_rejection(member, session_id)
+    member.submit_file(session_id, text.encode(), ReadOptions(approve_terms=session_id[:16]))
     assert wait_for_input(member, session_id) == [(2750, None)]
 
 

@@ -130,7 +130,7 @@ async def _route_request(request: httpx.Request, start_time: int, process: Light
             upload = Upload(session_id, request.read(), parse_option_pairs(pairs), is_encoded)
             return await sessions.submit_input(upload, allow_repeat, start_time)
         case "POST", "/preview":
-            upload = Upload(session_id, request.read(), parse_option_pairs(pairs))
+            upload = Upload(session_id, request.read(), parse_option_pairs(pairs), is_dry_run=True)
             return await sessions.preview_file(upload, allow_repeat)
         case "DELETE", "/input":
             return await sessions.withdraw_input(session_id, start_time)

@@ -8,6 +8,9 @@ An organizer sees whether a member has an input, so each limit that can reject o
   Without approval, an organizer thus learns one comparison per limit, and a cost's power of two.
 - Changed lane names with numbers need that option too, unless the input is plain.
 - `markets` assign rows to lanes only after `approve_terms`.
+- `approve_session` has the effect of that option on every later input to the session.
+- A dry run approves nothing. It records only which limits its file has met, because its verdict can reach
+  the organizer through the owner's next action.
 
 journal/approved-terms.md has the alternatives.
 """
@@ -32,6 +35,7 @@ from peermean.statistics.spec import BooleanArray, SessionSpec
 
 MIN_APPROVED_ID_LENGTH = 16
 _MARKETS_PREFIX = "node/approved-markets/"
+_SESSIONS_PREFIX = "node/approved-sessions/"
 _DIGEST_SIZE = 16
 _MAX_LISTED_CHANGE_COUNT = 3
 _PLAIN_HEADER = re.compile(rb"(?:\xef\xbb\xbf)?lane(?:,(?:cost|volume|price|min|max))+\r?\n", re.I)
@@ -47,6 +51,7 @@ class Upload(NamedTuple):
     data: bytes
     options: ReadOptions
     is_encoded: bool = False
+    is_dry_run: bool = False
 
     @property
     def approves_terms(self) -> bool:
@@ -63,7 +68,7 @@ class Upload(NamedTuple):
 
     def create_refusal(self, reason: str, error: InvalidInputError | None) -> InvalidInputError:
         return InvalidInputError(
-            f"{reason}. Review the session, and set approve_terms to "
+            f"{reason}. Review them with `peermean session terms`, and set approve_terms to "
             f"{self.session_id[:MIN_APPROVED_ID_LENGTH]}" + (f".\nBesides: {error}" if error else "")
         )
 
@@ -76,11 +81,20 @@ class TermsStore:
     def are_markets_approved(self, spec: SessionSpec) -> bool:
         return not spec.markets or self._store.read(_get_markets_key(spec)) is not None
 
+    def is_session_approved(self, session_id: str) -> bool:
+        return self._store.read(_SESSIONS_PREFIX + session_id) is not None
+
+    def approve_session(self, session_id: str, spec: SessionSpec) -> None:
+        """`session_id` is a digest of the announcement of `spec`, so it identifies exactly these terms."""
+        self._store.write(_SESSIONS_PREFIX + session_id, b"1")
+        if spec.markets:
+            self._store.write(_get_markets_key(spec), b"1")
+
     async def read_input(self, spec: SessionSpec, upload: Upload, read: InputReader) -> ParsedFile:
         """Raise InvalidInputError for a bad input or unapproved terms. Commit the store, then report it."""
-        if upload.approves_terms and spec.markets:
-            self._store.write(_get_markets_key(spec), b"1")
-        if upload.is_encoded or self.are_markets_approved(spec):
+        if upload.approves_terms and not upload.is_dry_run:
+            self.approve_session(upload.session_id, spec)
+        if upload.is_encoded or upload.approves_terms or self.are_markets_approved(spec):
             return await self._read_under_limits(spec, upload, read)
         reason = (
             "you have not approved the session's markets, which assign your rows to lanes; a wrong table "
@@ -111,9 +125,13 @@ class TermsStore:
         )
         is_partial = isinstance(costs, ParsedFile) and costs.report.skipped_row_count > 0
         approved_matrices = self._readings.list_approved_limits(spec, reading, is_partial)
-        changes = lane_limits.compare_limits(limits, () if upload.approves_terms else approved_matrices)
-        self._readings.save_reading(spec, np.where(changes.is_changed, np.nan, limits), reading)
+        is_approved = self.is_session_approved(upload.session_id)
+        changes = lane_limits.compare_limits(limits, () if is_approved else approved_matrices)
+        met_limits = np.where(changes.is_changed, np.nan, limits)
+        self._readings.save_reading(spec, met_limits, reading, upload.is_dry_run)
 
+        if upload.approves_terms:
+            changes.is_changed[:] = False  # A dry run shows what the approval would submit.
         if upload.is_encoded or spec.needs_fleet or (upload.has_plain_header and not is_partial):
             changes.is_changed[NAMES_ROW] = False  # Only cells that name a lane are matched.
         if changes.is_changed[CURVE_ROW:].any():

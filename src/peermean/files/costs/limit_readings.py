@@ -62,16 +62,17 @@ class ReadingStore:
     def has_reading(self, spec: SessionSpec, limits: FloatArray) -> bool:
         return self._store.read(_get_reading_key(spec, _compute_limits_digest(spec, limits))) is not None
 
-    def save_reading(self, spec: SessionSpec, limits: FloatArray, reading: Reading) -> None:
+    def save_reading(
+        self, spec: SessionSpec, limits: FloatArray, reading: Reading, is_dry_run: bool = False
+    ) -> None:
         digest = _compute_limits_digest(spec, limits)
         if self._store.read(_LIMITS_PREFIX + digest) is None:
             self._store.write(
                 _LIMITS_PREFIX + digest, _encode_limits(sort_lanes(get_lane_text(spec.catalog)), limits)
             )
-        # An unreadable file has its own key, so that the costs of its correction are recorded too.
-        key = _get_reading_key(spec, digest) + (
-            "" if len(reading.levels) else f"/{reading.file_digest.hex()}"
-        )
+        # A previewed or unreadable file has its own key, so that the topic's next file is still checked.
+        covers_topic = len(reading.levels) > 0 and not is_dry_run
+        key = _get_reading_key(spec, digest) + ("" if covers_topic else f"/{reading.file_digest.hex()}")
         if self._store.read(key) is None:
             arrays = reading.lane_ids.astype("<u8").data, reading.levels.astype("<f4").data
             self._store.write(key, msgspec.msgpack.encode((reading.file_digest, *arrays)))

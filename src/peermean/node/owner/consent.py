@@ -149,8 +149,9 @@ class ConsentStore(TermsStore):
         spec = get_spec(session_id)
         if not self.are_markets_approved(spec):
             raise ConflictError(
-                "the session's markets, which assign your rows to lanes, are not approved; review them, and "
-                f"preview your file with approve_terms set to {session_id[:MIN_APPROVED_ID_LENGTH]}"
+                "the session's markets, which assign your rows to lanes, are not approved; review and "
+                "approve them in the dashboard, or with "
+                f"`peermean session terms {session_id[:MIN_APPROVED_ID_LENGTH]}`"
             )
         prefix = _get_topic_prefix(spec)
         latest_id = self._store.read(prefix + _LATEST_SESSION_NAME)

@@ -128,7 +128,8 @@ class InputService(SessionQueries):
     ) -> SubmissionPreview:
         """Raise what `submit_file` would, and submit nothing."""
         spec = self.get_spec(session_id)
-        parsed = await self._read_input(Upload(session_id, data, options), partial(self._parse_file, data))
+        upload = Upload(session_id, data, options, is_dry_run=True)
+        parsed = await self._read_input(upload, partial(self._parse_file, data))
         await self._prepare_locks(session_id, parsed.submission, allow_repeat, None)
         self._check_storage()
         self._find_version(session_id).check_input_allowed(session_id, submission=parsed.submission)
