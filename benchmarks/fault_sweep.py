@@ -18,6 +18,7 @@ from functools import partial
 
 import numpy as np
 
+from peermean.membership.protocols import PROTOCOLS
 from peermean.node.runtime.memory import configure_garbage_collector
 from peermean.testing.cheaters import SERVICE_STRATEGIES, STRATEGIES
 from peermean.testing.fault_run import FaultRun, RunOptions, RunReport
@@ -38,6 +39,12 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--read-faults", type=int, default=0, help="further periods of read errors per run")
     parser.add_argument(
         "--recovery", action="store_true", help="recovery steps instead of faults and cheaters"
+    )
+    parser.add_argument(
+        "--protocol-version",
+        type=int,
+        choices=PROTOCOLS,
+        help="default: the oldest in a third of the runs; with --recovery, half activate the newest",
     )
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     return parser.parse_args()
@@ -66,6 +73,8 @@ def main() -> None:
         options.incidents,
         read_fault_count=options.read_faults,
         strategies=(*STRATEGIES, *SERVICE_STRATEGIES),
+        protocol_version=options.protocol_version,
+        activation_share=0.0 if options.protocol_version else 0.5,
     )
     reports, run_class = [], RecoveryRun if options.recovery else FaultRun
     with multiprocessing.Pool(options.processes, configure_garbage_collector) as pool:

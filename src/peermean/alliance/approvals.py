@@ -7,6 +7,7 @@ import msgspec
 from peermean.alliance.drafts import review_draft
 from peermean.crypto.multisignatures import VoteKeys, aggregate_signatures
 from peermean.errors import ForbiddenError, InvalidInputError
+from peermean.membership.activation import get_activation_threshold
 from peermean.membership.derivation import derive_document
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
@@ -65,7 +66,7 @@ def assemble_roster(
     voter_names = [member.name for member in voters]
     seed_signers = voter_names if previous is None else draft.seed_signers
     try:
-        require_approvals(signatures, voter_names, previous.quorum if previous else len(voters), "members")
+        require_approvals(signatures, voter_names, count_required_approvals(draft, previous), "members")
         require_approvals(signatures, seed_signers, len(seed_signers), "seed signers")
     except InvalidInputError as error:
         note = f"; invalid or for another draft: {_join_names(ignored_names)}" if ignored_names else ""
@@ -78,6 +79,13 @@ def assemble_roster(
     if previous is not None:
         verify_succession(previous, roster)
     return roster, ignored_names
+
+
+def count_required_approvals(draft: RosterDraft, previous: Roster | None) -> int:
+    if previous is None:
+        return len(draft.members)
+    is_activation = draft.policy.get_protocol_version() != previous.protocol.version
+    return get_activation_threshold(previous) if is_activation else previous.quorum
 
 
 def _get_voters(draft: RosterDraft, previous: Roster | None) -> tuple[Member, ...]:

@@ -46,6 +46,8 @@ class ProposalInfo(msgspec.Struct, frozen=True):
     own_verdict: Literal["approved", "vetoed"] | None = None
     veto_period_ends_at: float | None = None
     expires_at: float | None = None
+    is_activation: bool = False
+    """Whether it changes only `protocol_version`, so that upgraded nodes approve it by themselves."""
 
 
 class ProposalList(msgspec.Struct, frozen=True):

@@ -25,6 +25,7 @@ from peermean.cli.roster_options import (
     MinimumInputsOption,
     OrganizersOption,
     PolicyOption,
+    ProtocolOption,
     ReinstatedOption,
     RenewBoardOption,
     SuspendedOption,
@@ -52,6 +53,7 @@ def propose_changes(
     minimum_inputs: MinimumInputsOption = None,
     board: BoardOption = None,
     renews_board: RenewBoardOption = False,
+    protocol_version: ProtocolOption = None,
     assignments: PolicyOption = None,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
     as_json: JsonOption = False,
@@ -64,7 +66,7 @@ def propose_changes(
         reinstate=reinstated or [],
         expel=expelled or [],
         settings=collect_settings(
-            organizers, board, degree, contributor_threshold, minimum_inputs, assignments
+            organizers, board, degree, contributor_threshold, minimum_inputs, protocol_version, assignments
         ),
         renew_board=renews_board,
     )
@@ -152,6 +154,8 @@ def _describe_proposal(proposal: ProposalInfo) -> str:
         lines.append(f"Vetoes: {', '.join(proposal.vetoes)}.")
     if proposal.status == "pending" and proposal.authority == "own-key":
         lines.append("The nodes approve a member's own new key by themselves.")
+    elif proposal.status == "pending" and proposal.is_activation:
+        lines.append("Upgraded nodes approve it by themselves; `peermean alliance status` lists the others.")
     elif proposal.status == "pending" and proposal.veto_period_ends_at is not None:
         end_time = _format_time(proposal.veto_period_ends_at)
         lines.append(f"The board has approved it. The nodes follow at {end_time}, unless it is vetoed.")

@@ -11,7 +11,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from peermean.alliance.approvals import Approval, assemble_roster
+from peermean.alliance.approvals import Approval, assemble_roster, count_required_approvals
 from peermean.alliance.drafts import (
     RosterChanges,
     create_first_draft,
@@ -32,6 +32,7 @@ from peermean.cli.roster_options import (
     MinimumInputsOption,
     OrganizersOption,
     PolicyOption,
+    ProtocolOption,
     ReinstatedOption,
     RenewBoardOption,
     SuspendedOption,
@@ -45,6 +46,7 @@ from peermean.errors import NotFoundError
 from peermean.membership.founding import get_approval_threshold
 from peermean.membership.policy import SessionPolicy, update_policy
 from peermean.membership.proposals import get_board_allowance
+from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION
 from peermean.membership.roster import Policy, Roster, RosterDraft, load_roster, save_roster
 from peermean.membership.roster_directory import (
     get_roster_path,
@@ -76,6 +78,7 @@ def draft_first_roster(
     contributor_threshold: ThresholdOption = None,
     minimum_inputs: MinimumInputsOption = None,
     board: BoardOption = None,
+    protocol_version: ProtocolOption = None,
     assignments: PolicyOption = None,
     # Off, because it adds a round and admits members that may never run a node. Use it if a large alliance
     # cannot collect every approval (journal/roster.md).
@@ -85,8 +88,12 @@ def draft_first_roster(
     output_file: DraftFileOption = DEFAULT_DRAFT_FILE,
 ) -> None:
     """Draft roster version 1. Without --allow-absent, every member must approve it."""
-    settings = collect_settings(organizers, board, degree, contributor_threshold, minimum_inputs, assignments)
-    policy = update_policy(Policy(sessions=SessionPolicy()), settings)
+    settings = collect_settings(
+        organizers, board, degree, contributor_threshold, minimum_inputs, protocol_version, assignments
+    )
+    policy = update_policy(
+        Policy(sessions=SessionPolicy(), protocol_version=NEWEST_PROTOCOL_VERSION), settings
+    )
     draft = create_first_draft(alliance, load_requests(request_files), policy, allows_absent)
     save_document(draft, output_file)
     _print_draft(draft, None)
@@ -106,6 +113,7 @@ def draft_next_roster(
     minimum_inputs: MinimumInputsOption = None,
     board: BoardOption = None,
     renews_board: RenewBoardOption = False,
+    protocol_version: ProtocolOption = None,
     assignments: PolicyOption = None,
     seed_signers: Annotated[
         list[str] | None,
@@ -126,7 +134,7 @@ def draft_next_roster(
         reinstated=reinstated or (),
         expelled=expelled or (),
         policy=collect_settings(
-            organizers, board, degree, contributor_threshold, minimum_inputs, assignments
+            organizers, board, degree, contributor_threshold, minimum_inputs, protocol_version, assignments
         ),
         renews_board=renews_board,
     )
@@ -290,7 +298,7 @@ def show_roster(
     print(describe_roster(roster))
     print(
         f"Degree {policy.degree}, contributor threshold {policy.contributor_threshold}, "
-        f"minimum inputs {policy.minimum_inputs}"
+        f"minimum inputs {policy.minimum_inputs}, protocol version {roster.protocol.version}"
     )
     settings = msgspec.structs.asdict(policy.session_policy)
     print(f"Sessions: {', '.join(f'{name}={value}' for name, value in settings.items())}")
@@ -337,4 +345,5 @@ def _print_draft(draft: RosterDraft, previous: Roster | None) -> None:
     if draft.has_seed_committee:
         print(f"It needs {get_approval_threshold(len(draft.members))} approvals, then seed signatures.")
     elif previous is not None:
-        print(f"It needs {previous.quorum} approvals, including those of {', '.join(draft.seed_signers)}.")
+        required_count = count_required_approvals(draft, previous)
+        print(f"It needs {required_count} approvals, including those of {', '.join(draft.seed_signers)}.")

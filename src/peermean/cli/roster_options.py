@@ -9,6 +9,7 @@ from peermean.documents import load_document
 from peermean.errors import InvalidInputError
 from peermean.membership.member import Record, convert_record
 from peermean.membership.policy import ASSIGNABLE_SETTINGS, parse_assignments
+from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION
 
 AddedOption = Annotated[list[Path] | None, typer.Option("--add", metavar="REQUEST", help="Add a member.")]
 UpdatedOption = Annotated[
@@ -30,6 +31,10 @@ ThresholdOption = Annotated[
     int | None, typer.Option(help="Fewest contributors of a published lane; initially 5.")
 ]
 MinimumInputsOption = Annotated[int | None, typer.Option(help="Fewest inputs of a session; initially 5.")]
+ProtocolOption = Annotated[
+    int | None,
+    typer.Option(help=f"The protocol version to run; initially the newest, {NEWEST_PROTOCOL_VERSION}."),
+]
 BoardOption = Annotated[
     list[str] | None,
     typer.Option("--board", metavar="NAME", help="A member of the board, or '' for no board. Repeatable."),
@@ -51,6 +56,7 @@ def collect_settings(
     degree: int | None,
     contributor_threshold: int | None,
     minimum_inputs: int | None,
+    protocol_version: int | None,
     assignments: list[str] | None,
 ) -> dict[str, Any]:
     """Return the given options as the settings of `update_policy`."""
@@ -60,6 +66,7 @@ def collect_settings(
         "degree": degree,
         "contributor_threshold": contributor_threshold,
         "minimum_inputs": minimum_inputs,
+        "protocol_version": protocol_version,
     }
     return {name: value for name, value in settings.items() if value is not None} | parse_assignments(
         assignments or []

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError
+from peermean.membership.activation import check_activation
 from peermean.membership.decisions import RosterDecision
 from peermean.membership.derivation import derive_document
 from peermean.membership.graph import FAULT_BOUND, RandomStream
@@ -63,7 +64,9 @@ def apply_amendment(previous: Roster, amendment: DecidedChange) -> Roster:
         statement = compute_seed_statement(previous, proposal_id)
         if not previous.vote_keys.verify(statement, signers, amendment.seed_signature):
             raise InvalidInputError("the amendment has an invalid seed_signature")
-        apply_proposal(previous, amendment.proposal)  # Every seed set has a common neighbor.
+        draft = apply_proposal(previous, amendment.proposal)  # Every seed set has a common neighbor.
+        approvers = np.flatnonzero(np.unpackbits(np.frombuffer(amendment.approvers, np.uint8))).tolist()
+        check_activation(previous, draft.policy.get_protocol_version(), approvers)
     return _derive_version(previous, amendment)
 
 

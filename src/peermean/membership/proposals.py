@@ -22,6 +22,7 @@ from peermean.errors import InvalidInputError
 from peermean.membership.changes import RosterChanges, apply_changes, sort_members
 from peermean.membership.identity import Identity
 from peermean.membership.member import LightMember, Member, Record
+from peermean.membership.protocols import get_protocol
 from peermean.membership.subjects import ALLOWANCE_SETTING, compute_subjects
 from peermean.membership.validation import review_draft, validate_draft
 from peermean.membership.versions import AppliedProposal, Roster, RosterDraft
@@ -123,6 +124,18 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True, dict=True, eq=False
         return self.authority is Authority.OWN_KEY and bool(self.rotated.light)
 
     @property
+    def protocol_version(self) -> int | None:
+        """The version that it activates, if any."""
+        value = dict(self.settings).get("protocol_version")
+        return value if type(value) is int else None
+
+    @property
+    def is_pure_activation(self) -> bool:
+        """Whether it changes `protocol_version` and nothing else."""
+        changes = RosterChanges(policy={"protocol_version": self.protocol_version})
+        return self.authority is Authority.MEMBERS and self.changes == changes
+
+    @property
     def changes(self) -> RosterChanges:
         return RosterChanges(
             added=self.added.list_records(),
@@ -204,6 +217,8 @@ def derive_draft(previous: Roster, proposal: Proposal) -> RosterDraft:
         raise InvalidInputError("the proposal is for another alliance or a later roster version")
     if reason := find_void_reason(previous, proposal):
         raise InvalidInputError(reason)
+    if "protocol_version" in dict(proposal.settings):
+        _check_protocol_version(previous, proposal.protocol_version)
     applied_proposals = _record_proposal(previous, proposal)
     draft = apply_changes(previous, proposal.changes)
     records = previous.draft.map_records() if proposal.readdressed else {}
@@ -263,6 +278,15 @@ def get_board_allowance(roster: Roster) -> tuple[int, int]:
 
 def _count_members(roster: Roster) -> tuple[int, int]:
     return roster.member_count, roster.member_count + len(roster.light_members)
+
+
+def _check_protocol_version(previous: Roster, version: int | None) -> None:
+    """Release 0.6.0 cannot apply the setting even with its current value, so only an activation names it."""
+    if version is None or version <= previous.protocol.version:
+        raise InvalidInputError(
+            f"protocol version {previous.protocol.version} is active, and only a higher one can replace it"
+        )
+    get_protocol(version)
 
 
 def _is_address_change(old: Record, new: Record) -> bool:

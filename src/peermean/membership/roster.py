@@ -2,6 +2,7 @@
 
 Version 1 needs every member's approval of its draft. A later one needs a quorum of the previous version:
 either their approvals of the draft, or the decision of their chain (`amendments`).
+A new protocol version needs more approvals (`activation`).
 The graph seed is the hash of the aggregate approval of the draft's seed
 signers. BLS signatures are unique and the draft fixes these signers, so nobody can choose the seed, and
 nobody can predict it before an honest member has approved the draft, keys included. In version 1 every
@@ -25,6 +26,7 @@ from peermean.crypto.multisignatures import VoteKeys, aggregate_signatures
 from peermean.documents import load_document, save_document
 from peermean.errors import InvalidInputError
 from peermean.membership import founding
+from peermean.membership.activation import check_activation
 from peermean.membership.amendments import apply_decision, verify_decision
 from peermean.membership.decisions import RosterDecision
 from peermean.membership.derivation import derive_document
@@ -66,6 +68,8 @@ def verify_succession(previous: Roster, roster: Roster) -> None:
     else:
         verify_draft(roster.draft, previous)
         _verify_authorization(roster, previous, previous.quorum, roster.draft.seed_signers)
+        approvers = set(map(previous.get_index, roster.document.approvers))
+        check_activation(previous, roster.protocol.version, approvers)
 
 
 def _verify_decided_id(roster: Roster, decision: RosterDecision) -> None:

@@ -100,6 +100,10 @@ def verify_draft(draft: RosterDraft, previous: Roster | None = None) -> None:
     if previous is None:
         return
     verify_link(draft, previous)
+    if draft.policy.get_protocol_version() < previous.protocol.version:
+        raise InvalidInputError(
+            f"protocol_version cannot return from {previous.protocol.version} to a lower one"
+        )
     if draft.extension is UNSET and previous.draft.extension is not UNSET:
         raise InvalidInputError(f"a roster of format 1 cannot succeed version {previous.version} of format 2")
     if draft.extension and draft.extension.key_generations != compute_key_generations(

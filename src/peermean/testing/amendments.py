@@ -30,10 +30,14 @@ def sign_jointly(
 
 
 def approve_proposal(
-    roster: Roster, identities: Identities, proposal: Proposal, seed_set_index: int = 0
+    roster: Roster,
+    identities: Identities,
+    proposal: Proposal,
+    seed_set_index: int = 0,
+    approvers: Iterable[int] | None = None,
 ) -> Amendment:
-    """Return the amendment that the first quorum of `roster` has approved."""
-    approval = sign_jointly(roster, identities, proposal.proposal_id, range(roster.quorum))
+    """Return the amendment that `approvers` have approved, by default the first quorum of `roster`."""
+    approval = sign_jointly(roster, identities, proposal.proposal_id, approvers or range(roster.quorum))
     statement = compute_seed_statement(roster, proposal.proposal_id)
     _, seed_signature = sign_jointly(roster, identities, statement, list_seed_sets(roster)[seed_set_index])
     return Amendment(proposal, *approval, seed_set_index, seed_signature)

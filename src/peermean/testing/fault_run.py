@@ -21,6 +21,7 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
+from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION, OLDEST_PROTOCOL_VERSION
 from peermean.membership.roster import Roster
 from peermean.protocol.core.slots import MANIFEST_ROLE
 from peermean.protocol.engine.engine import Engine
@@ -90,6 +91,10 @@ class RunOptions:
     """The number of further faults, during each of which a share of some members' reads fails."""
     strategies: tuple[str, ...] = STRATEGIES
     """Those of the cheaters that are neither organizers nor placed as coordinators."""
+    protocol_version: int | None = None
+    """By default, every third seed of a `FaultRun` has the oldest, and so has every `RecoveryRun`."""
+    activation_share: float = 0.0
+    """This share of the `RecoveryRun`s has an activation of the newest protocol version among its steps."""
 
 
 DEFAULT_OPTIONS = RunOptions()
@@ -139,6 +144,8 @@ class FaultRun:
             roster_seed=roster_seed,
             max_delay_seconds=generator.choice(MESSAGE_DELAYS_SECONDS),
             resources=Resources(outbound_only_share=outbound_only_share),
+            protocol_version=options.protocol_version
+            or (NEWEST_PROTOCOL_VERSION if seed % 3 else OLDEST_PROTOCOL_VERSION),
         )
         self.simulation, self.history = self.network.simulation, self.network.history
         self.history.checks_observations = not options.excess_disk_count

@@ -28,6 +28,7 @@ from typing import NamedTuple
 
 from peermean.errors import ConflictError, UnavailableError
 from peermean.membership.changes import RosterChanges
+from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION, OLDEST_PROTOCOL_VERSION
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.proposals.frames import Verdict
 from peermean.storage.backup import back_up_store
@@ -80,7 +81,7 @@ def copy_through_backup(disk: Mapping[str, bytes]) -> dict[str, bytes]:
 
 
 class RecoveryRun:
-    """Of `options` it uses only `member_count`."""
+    """Of `options` it uses only `member_count`, `protocol_version` and `activation_share`."""
 
     def __init__(self, seed: int, options: RunOptions = DEFAULT_OPTIONS) -> None:
         generator = self.generator = random.Random(f"recovery run {seed}")
@@ -88,7 +89,10 @@ class RecoveryRun:
         self.steps: list[str] = []
         """What has been done, for a failure's report."""
         self.members = range(options.member_count or generator.choice(MEMBER_COUNTS))
-        self.simulation = AmendingSimulation(len(self.members), seed)
+        self.simulation = AmendingSimulation(
+            len(self.members), seed, protocol_version=options.protocol_version or OLDEST_PROTOCOL_VERSION
+        )
+        self._activation_share = options.activation_share
         self.workload = RecoveryWorkload(self.simulation, generator)
         self._backups: list[list[Backup]] = []
         self._restored_members = generator.sample(self.members, FAULT_BOUND)
@@ -101,13 +105,18 @@ class RecoveryRun:
     def run(self) -> RunReport:
         generator, simulation, violations = self.generator, self.simulation, []
         period_count = self.start_sessions()
+        kinds = generator.choices(STEP_KINDS, k=generator.randint(1, 4))
+        if self._activation_share and generator.random() < self._activation_share:
+            kinds.insert(generator.randint(0, len(kinds)), "activation")
         try:
-            self.apply_steps(generator.choices(STEP_KINDS, k=generator.randint(1, 4)))
+            self.apply_steps(kinds)
         except SimulationTimeoutError:
             violations.append(self._describe_stall())
         end_seconds = simulation.now_seconds
         violations += self.finish_sessions(period_count)
-        self._counters["later roster versions"] = simulation.get_member(0).lineage.latest.version - 1
+        latest = simulation.get_member(0).lineage.latest
+        self._counters["later roster versions"] = latest.version - 1
+        self._counters["activations"] = int(latest.protocol != simulation.roster.protocol)
         counters, recovery_seconds = (
             self._counters + self.workload.count_events(),
             simulation.now_seconds - end_seconds,
@@ -203,6 +212,8 @@ class RecoveryRun:
             self._damage_shares()
         elif kind == "amendment":
             self._propose_amendment()
+        elif kind == "activation":
+            self._propose_activation()
         else:
             self.may_lose_sessions = True
             backups: dict[int, Backup | None] = dict.fromkeys(members)
@@ -244,6 +255,16 @@ class RecoveryRun:
         for node in simulation.nodes:
             node.execute(node.host, partial(give_approval, node.index))
             simulation.run_for(0.1)
+
+    def _propose_activation(self) -> None:
+        """The nodes approve it by themselves, so a later step can interrupt its approvals or its decision."""
+        simulation, node = self.simulation, self.simulation.nodes[0]
+        self.steps.append(f"activation at {simulation.now_seconds:.2f} s")
+        self._wait_until_ready(self.members)
+        engine = simulation.get_member(0).current_engine
+        if engine and engine.proposals.roster.protocol.version < NEWEST_PROTOCOL_VERSION:
+            changes = RosterChanges(policy={"protocol_version": NEWEST_PROTOCOL_VERSION})
+            node.execute(node.host, partial(engine.proposals.propose_changes, changes))
 
     def _restore_members(
         self, kind: str, backups: Mapping[int, Backup | None], stopped_members: Sequence[int]

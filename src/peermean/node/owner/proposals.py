@@ -167,14 +167,15 @@ class ProposalService:
             authority=proposal.authority.value,
             changes=changes,
             reason=reason,
-            approval_count=max(len(approvals), roster.quorum if tally.certificate else 0),
-            quorum=roster.quorum,
+            approval_count=max(len(approvals), tally.required_count if tally.certificate else 0),
+            quorum=tally.required_count,
             board_approval_count=tally.count_board_approvals() if is_board else 0,
             board_threshold=roster.policy.membership_policy.board_quorum if is_board else 0,
             vetoes=tally.list_vetoers(),
             own_verdict=None if tally.own_verdict is None else _VERDICT_NAMES[tally.own_verdict],
             veto_period_ends_at=find_approval_time(tally, time.time()) if is_board else None,
             expires_at=proposal.expires_at,
+            is_activation=proposal.is_pure_activation,
         )
 
 

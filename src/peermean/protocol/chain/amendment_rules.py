@@ -21,7 +21,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from peermean.decoding import ProtocolViolationError
-from peermean.errors import InvalidInputError
+from peermean.errors import InvalidInputError, UnsupportedProtocolError
 from peermean.membership.amendments import RENEWAL, DecidedChange, apply_amendment, decode_amendment
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.eligibility import Eligibility
@@ -90,6 +90,10 @@ class AmendmentRules:
         if self.is_seal_suspended():
             return None
         return change if self._others.has_known(self._version, PROPAGATION_SECONDS) else None
+
+    def is_activation_ready(self) -> bool:
+        change = self.find_ready_change()
+        return change is not None and change.roster.protocol != self._services.roster.protocol
 
     def is_seal_suspended(self) -> bool:
         """Return whether a file has replaced this chain, which has no session and has failed to seal."""
@@ -357,6 +361,8 @@ class AmendmentRules:
             return None
         try:
             change = RosterChange(apply_amendment(previous, amendment), amendment)
+        except UnsupportedProtocolError:
+            return None  # This release is outdated, and the coordinator may be honest.
         except InvalidInputError as error:
             raise ProtocolViolationError(f"the amendment is invalid: {error}") from error
         if not _has_id(roster_id, change):

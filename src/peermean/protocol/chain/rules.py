@@ -136,6 +136,8 @@ class SlotRules:
             return self._build_gap_agenda()
         participants, cancellations, closed_ids, lost_ids, other_records = [], [], [], [], []
         session_ids = [key for key in ready_ids if key != ROSTER_CHANGE_ID]
+        if ROSTER_CHANGE_ID in ready_ids and self.amendments.is_activation_ready():
+            session_ids = []  # Release 0.6.0 would accuse the coordinator in each session of this slot.
         for record in map(self._registry.read_required_record, session_ids):
             if record.signed_cancellation is not None:
                 cancellations.append(record.signed_cancellation)

@@ -42,11 +42,13 @@ def find_approval_time(tally: Tally, now_seconds: float) -> float | None:
 
     The veto period starts when this node has the board's approvals, so the board cannot backdate it. It
     starts again after any time in which the proposal lacked them, or was blocked or vetoed, and so gave no
-    reason to object.
+    reason to object. An activation has none: whoever installs a release has accepted its protocol.
     """
     proposal = tally.proposal
     if tally.is_withdrawn or is_vetoed(tally):
         return None
+    if proposal.is_pure_activation:
+        return now_seconds
     if proposal.authority is Authority.OWN_KEY:
         return None if is_outdated_rotation(tally, now_seconds) else now_seconds
     if tally.veto_period_started_at is None or not has_board_approval(tally):

@@ -129,7 +129,7 @@ def _list_missing_items(tally: Tally, holding: Holding | None) -> list[Item]:
     if tally.certificate and not (holding and holding.has_certificate):
         items.append(CERTIFICATE)
     member_count = tally.roster.member_count
-    for verdict in Verdict:
+    for verdict in [Verdict.VETO] if holding and holding.has_certificate else Verdict:
         is_held = (
             decode_bitmap(holding.opinions[verdict], member_count) if holding else np.zeros(member_count)
         )

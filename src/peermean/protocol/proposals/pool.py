@@ -8,7 +8,7 @@ from peermean.decoding import ProtocolViolationError
 from peermean.membership.amendments import compute_seed_statement, list_seed_sets
 from peermean.membership.proposals import MAX_PROPOSAL_BYTES, Proposal, find_void_reason
 from peermean.membership.subjects import compute_subjects
-from peermean.protocol.core.quorum import QuorumCertificate, verify_quorum
+from peermean.protocol.core.quorum import QuorumCertificate, decode_bitmap, verify_quorum
 from peermean.protocol.proposals.frames import Opinion, ProposalUpdate, Verdict
 from peermean.protocol.proposals.gossip import CERTIFICATE, PROPOSAL, SEED, ProposalGossip
 from peermean.protocol.proposals.storage import ProposalStorage
@@ -122,9 +122,7 @@ class ProposalPool:
             if update.proposal:
                 self.gossip.record_duplicate(tally, PROPOSAL, peer)
         if update.certificate and tally.certificate is None:
-            self._verify_certificate(update.proposal_id, update.certificate)
-            self.add_certificate(tally, update.certificate, peer)
-            is_new = True
+            is_new |= self._receive_certificate(peer, tally, update.certificate)
         for index, opinion in update.opinions:
             is_new |= self._receive_opinion(peer, tally, index, opinion)
         if update.roster_id == self.roster.roster_id:
@@ -145,6 +143,14 @@ class ProposalPool:
                 return None
             self._verify_certificate(update.proposal_id, update.certificate)
         return self.add_proposal(proposal, peer)
+
+    def _receive_certificate(self, peer: int, tally: Tally, certificate: QuorumCertificate) -> bool:
+        """An honest node of release 0.6.0 certifies an activation with the approvals of a mere quorum."""
+        if tally.lacks_activation_approvals(decode_bitmap(certificate.signers, self.roster.member_count)):
+            return False
+        self._verify_certificate(tally.proposal_id, certificate)
+        self.add_certificate(tally, certificate, peer)
+        return True
 
     def _verify_certificate(self, proposal_id: bytes, certificate: QuorumCertificate) -> None:
         if not verify_quorum(self.roster, proposal_id, certificate):

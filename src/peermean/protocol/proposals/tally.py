@@ -8,11 +8,12 @@ from msgspec.structs import replace
 
 from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.errors import InvalidInputError
+from peermean.membership.activation import can_activate, get_activation_threshold
 from peermean.membership.amendments import Amendment, list_seed_sets
 from peermean.membership.descriptions import describe_changes
 from peermean.membership.proposals import Authority, Proposal, apply_proposal
 from peermean.membership.roster import Roster
-from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap
+from peermean.protocol.core.quorum import MemberMask, QuorumCertificate, encode_bitmap
 from peermean.protocol.proposals.frames import Holding, Opinion, Verdict
 
 
@@ -52,6 +53,12 @@ class Tally:
     @property
     def is_reviewed(self) -> bool:
         return self._review is not None
+
+    @property
+    def required_count(self) -> int:
+        """The approvals that a certificate needs."""
+        is_activation = self.proposal.protocol_version is not None
+        return get_activation_threshold(self.roster) if is_activation else self.roster.quorum
 
     @property
     def is_withdrawn(self) -> bool:
@@ -98,16 +105,21 @@ class Tally:
         return sorted(names.difference(self.proposal.suspended))
 
     def create_certificate(self) -> QuorumCertificate | None:
-        """Return the sum of the approvals, if those with valid votes are a quorum."""
+        """Return the sum of the approvals, if those with valid votes suffice."""
         approvals = self.opinions[Verdict.APPROVAL]
-        if len(approvals) - len(self._invalid_voters) < self.roster.quorum:
+        if len(approvals) - len(self._invalid_voters) < self.required_count:
             return None
         votes = {index: item.vote for index, item in approvals.items() if index not in self._invalid_voters}
         signers, signature = self.roster.vote_keys.select_valid(self.proposal_id, votes)
         self._invalid_voters.update(index for index in votes if not signers[index])
-        if np.count_nonzero(signers) < self.roster.quorum:
+        if np.count_nonzero(signers) < self.roster.quorum or self.lacks_activation_approvals(signers):
             return None
         return QuorumCertificate(encode_bitmap(signers), signature)
+
+    def lacks_activation_approvals(self, signers: MemberMask) -> bool:
+        """Return whether the proposal is an activation for which `signers` do not suffice."""
+        approvers = np.flatnonzero(signers).tolist()
+        return self.proposal.protocol_version is not None and not can_activate(self.roster, approvers)
 
     def find_amendment(self) -> Amendment | None:
         """Return the amendment with the first complete set of seed signers."""
