@@ -18,9 +18,9 @@ from msgspec.structs import replace
 from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.node.archive.archiver import Archiver
 from peermean.node.node import SOFTWARE_VERSION
-from peermean.node.owner.result_figures import STORED_PERIOD_COUNT, FigureCache
 from peermean.node.runtime.host import NodeHost
 from peermean.node.runtime.scheduler import Scheduler
+from peermean.owner.result_figures import STORED_PERIOD_COUNT, FigureCache
 from peermean.protocol.chain.chain import NumberedDecision
 from peermean.protocol.chain.checkpoint import Checkpoint, SequenceRange
 from peermean.protocol.chain.values import Agenda, SlotValue

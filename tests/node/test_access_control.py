@@ -20,7 +20,7 @@ from peermean.client import Client
 from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
 from peermean.errors import UnavailableError
-from peermean.node.http.openapi import ENDPOINTS
+from peermean.owner.endpoints import ENDPOINTS
 from tests.cli.support import run_command
 from tests.node.support import run_cluster, wait_until
 

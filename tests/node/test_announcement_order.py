@@ -6,7 +6,7 @@ import signal
 from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
 from peermean.node.archive.announcement_order import ResultOrigin, sort_by_announcement
-from peermean.storage.session_table import SessionRow
+from peermean.session_rows import SessionRow
 from tests.node.support import MEMBER_COUNT, archive_sessions, wait_until
 from tests.node.test_period_reports import list_changes, run_period
 from tests.node.test_recovery import stop_node

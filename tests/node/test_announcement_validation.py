@@ -12,7 +12,7 @@ from aiohttp.test_utils import TestClient, TestServer
 
 from peermean.api.documents import AnnouncementQuery
 from peermean.errors import InvalidInputError
-from peermean.node.http import announcements, api
+from peermean.node.http import announcements, api, routing
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import RosterEngine
 from peermean.protocol.engine import owner_api
@@ -74,7 +74,7 @@ def test_parallel_announcements_are_processed_one_at_a_time(monkeypatch, source)
         service.get_spec = lambda _: decode_spec(data)
         node = MagicMock(sessions=service, config=MagicMock(token="token", max_upload_bytes=2**25))
         server = TestServer(api.create_application(node, lambda: False))
-        body = b"" if source == "copy" else data.ljust(api.LARGE_UPLOAD_BYTES + 1)
+        body = b"" if source == "copy" else data.ljust(routing.LARGE_UPLOAD_BYTES + 1)
         query = {"copy_from": "0" * 64, "period": "2027-02"} if source == "copy" else {}
         async with TestClient(server, headers={"Authorization": "Bearer token"}) as client:
             requests = [client.post("/v1/sessions", data=BytesIO(body), params=query) for _ in range(4)]

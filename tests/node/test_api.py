@@ -20,7 +20,7 @@ from peermean.errors import (
     NotFoundError,
 )
 from peermean.files.options import ReadOptions
-from peermean.node.http.openapi import ENDPOINTS
+from peermean.owner.endpoints import ENDPOINTS
 from peermean.statistics.profit.fleet import Fleet, FleetLane
 from tests.node.support import (
     TIMEOUT_SECONDS,

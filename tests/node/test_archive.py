@@ -11,13 +11,13 @@ from unittest import mock
 import pytest
 
 from peermean.node.archive import archiver
+from peermean.session_rows import PeriodRange, SessionFilter, SessionRow
 from peermean.storage import migrations, search_blocks
 from peermean.storage.archive_file import SERIES_LENGTH, ArchivedValue, ArchiveFile
 from peermean.storage.backup import back_up_store
 from peermean.storage.compression import Codec
 from peermean.storage.database import DATABASE_FILE_NAME, QUARANTINE_DIRECTORY_NAME
 from peermean.storage.migrations import open_database
-from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store import Store
 from peermean.storage.store_format import (
     ARCHIVE_FILE_NAMES,

@@ -9,7 +9,7 @@ import pytest
 from peermean.api.documents import SessionListQuery
 from peermean.errors import ConflictError
 from peermean.node.archive.archiver import MIN_BATCH_SESSION_COUNT, RETAINED_SESSION_COUNT
-from peermean.node.owner.result_figures import FIGURES_PREFIX
+from peermean.owner.result_figures import FIGURES_PREFIX
 from peermean.storage.store_format import ARCHIVE_FILE_NAMES
 from peermean.testing.freight import generate_market
 from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until

@@ -6,7 +6,7 @@ import pytest
 from peermean.api.config import RecurringSession, StandingSubmission
 from peermean.errors import InvalidInputError
 from peermean.node.automation.schedule_runs import get_period, list_runs
-from peermean.node.automation.standing import get_source_file
+from peermean.owner.automation.standing import get_source_file
 
 
 @pytest.mark.parametrize(

@@ -5,8 +5,8 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from peermean.node.http.comparisons import _compare_lanes, _Period
-from peermean.node.owner.result_figures import _WITHHELD_REASONS, ResultFigures
+from peermean.owner.comparisons import _compare_lanes, _Period
+from peermean.owner.result_figures import _WITHHELD_REASONS, ResultFigures
 from tests.files.support import create_spec
 
 

@@ -8,15 +8,15 @@ import pytest
 
 from peermean.api.documents import ComparisonQuery
 from peermean.files.reports.comparisons import tabulate_comparison
-from peermean.node.http.comparisons import ComparisonService
-from peermean.node.owner import result_figures
-from peermean.node.owner.result_figures import FIGURES_PREFIX, FigureCache, extract_figures, round_figures
 from peermean.node.owner.sessions import SessionService
+from peermean.owner import result_figures
+from peermean.owner.comparisons import ComparisonService
+from peermean.owner.result_figures import FIGURES_PREFIX, FigureCache, extract_figures, round_figures
+from peermean.session_rows import SessionRow
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.results import LaneResult, SessionResult
 from peermean.statistics.spec import SessionSpec
 from peermean.storage.database import DATABASE_FILE_NAME
-from peermean.storage.session_table import SessionRow
 from tests.node.test_archive import open_store
 from tests.node.test_database_damage import flip_bit, read_index
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from peermean.node.archive import archive_tables
-from peermean.node.owner.result_figures import describe_figures, extract_figures
+from peermean.owner.result_figures import describe_figures, extract_figures
 from peermean.protocol.sessions.history import HistoryRecord
 from peermean.statistics.plan import PassTotals
 from peermean.statistics.repeats.differencing import summarize_submission

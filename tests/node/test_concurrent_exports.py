@@ -11,7 +11,8 @@ from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
 from peermean.errors import NotFoundError
 from peermean.node import process as node_process
-from peermean.node.workers.exports import Exporter, encode_json
+from peermean.node.workers.uploads import run_worker
+from peermean.owner.exports import Exporter, encode_json
 
 
 @pytest.mark.parametrize("file_format", ["csv", "json"])
@@ -24,7 +25,7 @@ def test_parallel_downloads_hold_one_document_at_a_time(file_format):
         await asyncio.sleep(0)
 
     async def download_results():
-        exporter = Exporter()
+        exporter = Exporter(run_worker)
         return await asyncio.gather(
             *(
                 exporter.export_document(lambda *_: loaded_documents.pop(), load_document, file_format)
@@ -41,7 +42,7 @@ def test_failed_download_does_not_block_the_next():
         raise NotFoundError("no such session")
 
     async def download_results():
-        exporter = Exporter()
+        exporter = Exporter(run_worker)
         with pytest.raises(NotFoundError):
             await exporter.export_document(encode_json, raise_error, "json")
         return await exporter.export_document(encode_json, lambda: asyncio.sleep(0, [1]), "json")

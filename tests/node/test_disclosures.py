@@ -9,7 +9,7 @@ import pytest
 from peermean.api.config import load_config
 from peermean.api.documents import SUBMISSION_MEDIA_TYPE, AnnouncementQuery
 from peermean.errors import InvalidInputError
-from peermean.node.owner.private_text import mark_private, render_message
+from peermean.owner.private_text import mark_private, render_message
 from tests.cli.support import run_command
 from tests.node import test_standing_rules as rules
 from tests.node.support import run_cluster, wait_until

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from peermean.errors import ConflictError, UnavailableError
-from peermean.node.owner.consent import ConsentStore
+from peermean.owner.consent import ConsentStore
 from tests.node.pauses import pause_nodes
 from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
 from tests.node.test_consent import has_warning

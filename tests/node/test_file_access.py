@@ -6,8 +6,8 @@ import os
 import pytest
 
 from peermean.errors import UnavailableError
-from peermean.node.automation import file_access
-from peermean.node.automation.export_files import ExportWatcher
+from peermean.owner.automation import file_access
+from peermean.owner.automation.export_files import ExportWatcher
 
 
 def test_blocked_read_fails_starts_no_second_one_and_delays_no_other_file(tmp_path, monkeypatch):

@@ -11,8 +11,9 @@ from peermean.errors import ConflictError
 from peermean.membership.identity import Identity
 from peermean.membership.policy import Policy, SessionPolicy
 from peermean.membership.roster import create_local_roster
-from peermean.node.passes.answers import PassAnswerer
-from peermean.node.passes.progress import Progress, ProgressReader
+from peermean.owner.passes.answers import PassAnswerer
+from peermean.owner.passes.progress import Progress, ProgressReader
+from peermean.owner.sessions import MemberSessions
 from peermean.protocol.chain.refusals import CANCELLATION_REASON, compute_min_input_count
 from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.sessions.outcome import Outcome
@@ -42,8 +43,8 @@ def create_attempt(slot_number, state, roster_version=1):
     return SessionInfo(*arguments, roster_version=roster_version)
 
 
-class StoredSessions:
-    """The part of `SessionService` that `ProgressReader` uses. `attempts` are in the order of arrival."""
+class StoredSessions(MemberSessions):
+    """The part of `MemberSessions` that `ProgressReader` uses. `attempts` are in the order of arrival."""
 
     def __init__(self, attempts):
         self.attempts = attempts
@@ -85,7 +86,7 @@ def decode_slot_numbers(monkeypatch):
         certificate = SimpleNamespace(consensus_id=compute_consensus_id(ROSTER, int(data)))
         return Outcome(b"", None, None, certificate, format_version=5)
 
-    monkeypatch.setattr("peermean.node.passes.progress.decode_outcome", decode_outcome, raising=False)
+    monkeypatch.setattr("peermean.owner.passes.progress.decode_outcome", decode_outcome, raising=False)
 
 
 def read_report(reader):

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.node.passes import runner
-from peermean.node.passes.progress import ProgressReader
+from peermean.owner.passes.progress import ProgressReader
 from tests.node.test_pass_order import FIRST_ID, FIRST_RESULT, NAMES, SPEC, StoredSessions
 from tests.node.test_store import open_store
 
@@ -76,7 +76,7 @@ def create_many_sessions(status):
 
 def test_polls_of_many_running_sessions_compute_each_result_once(monkeypatch):
     monkeypatch.setattr(
-        "peermean.node.passes.progress.time", Mock(monotonic=(clock := Mock(return_value=0.0)))
+        "peermean.owner.passes.progress.time", Mock(monotonic=(clock := Mock(return_value=0.0)))
     )
     reader = ProgressReader(sessions := create_many_sessions("done"))
 

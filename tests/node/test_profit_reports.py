@@ -7,7 +7,7 @@ import pytest
 
 from peermean.errors import NotFoundError
 from peermean.membership.policy import Policy
-from peermean.node.passes.progress import Progress
+from peermean.owner.passes.progress import Progress
 from peermean.protocol.chain.refusals import compute_min_input_count
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.statistics.submission import Submission

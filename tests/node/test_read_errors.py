@@ -13,12 +13,12 @@ from unittest import mock
 import pytest
 
 from peermean.cli.common import ExitCode
+from peermean.session_rows import PeriodRange, SessionFilter, SessionRow
 from peermean.storage import archive_repair, database, store
 from peermean.storage.archive_file import ArchivedValue, ArchiveFile
 from peermean.storage.backup import back_up_store
 from peermean.storage.database import DATABASE_FILE_NAME, Database
 from peermean.storage.migrations import open_database
-from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store_format import (
     ARCHIVE_FILE_NAMES,
     PAGE_SIZE,

@@ -7,7 +7,7 @@ import msgspec
 from peermean.node.archive.session_index import SessionIndex
 from peermean.node.runtime.host import get_key_prefix
 from peermean.protocol.sessions.registry import SessionRecord
-from peermean.storage.session_table import SessionFilter
+from peermean.session_rows import SessionFilter
 from peermean.testing.simulator import Simulation
 
 

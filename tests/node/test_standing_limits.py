@@ -2,7 +2,7 @@
 
 import pytest
 
-from peermean.node.automation.export_files import TRANSFER_BLOCK_BYTES
+from peermean.owner.automation.export_files import TRANSFER_BLOCK_BYTES
 from tests.node.test_standing_replacements import WEEK, FollowingNode, encode_loads
 from tests.open_bugs.support import parametrize_trigger
 

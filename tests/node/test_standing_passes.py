@@ -12,12 +12,12 @@ from peermean.api.config import StandingSubmission
 from peermean.errors import ConflictError, NotFoundError
 from peermean.files.costs.submissions import ParsedFile
 from peermean.membership.policy import SessionPolicy
-from peermean.node.automation import export_files, standing
-from peermean.node.automation.export_store import ExportStore
 from peermean.node.automation.runner import Automation
+from peermean.owner.automation import export_files, standing
+from peermean.owner.automation.export_store import ExportStore
+from peermean.session_rows import SessionRow
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.submission import create_empty_submission
-from peermean.storage.session_table import SessionRow
 from tests.files.support import SPEC
 
 

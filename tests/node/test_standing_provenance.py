@@ -3,7 +3,7 @@
 import pytest
 
 from peermean.files.costs.submissions import parse_file
-from peermean.node.automation.export_decisions import CORRECTION_WINDOW_SECONDS
+from peermean.owner.automation.export_decisions import CORRECTION_WINDOW_SECONDS
 from tests.files.support import SPEC
 from tests.node.test_standing_periods import DAY_SECONDS
 from tests.node.test_standing_replacements import FollowingNode

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from peermean.crypto.hashing import compute_digest
 from peermean.files.costs.submissions import describe_submission, parse_file
 from peermean.files.options import ReadOptions
-from peermean.node.automation.standing import MAX_SILENT_PENDING_SECONDS
+from peermean.owner.automation.standing import MAX_SILENT_PENDING_SECONDS
 from peermean.statistics.spec import encode_spec
 from tests.files.support import SPEC, create_workbook
 from tests.node.test_standing_passes import Node

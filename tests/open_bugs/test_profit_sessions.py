@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
-from peermean.node.passes.progress import ProgressReader
+from peermean.owner.passes.progress import ProgressReader
 from tests.alliance.test_live_changes import kill_nodes
 from tests.node.support import wait_until
 from tests.node.test_pass_order import (

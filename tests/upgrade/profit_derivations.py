@@ -4,7 +4,7 @@ from pathlib import Path
 
 import msgspec
 
-from peermean.node.passes.progress import Progress
+from peermean.owner.passes.progress import Progress
 from peermean.protocol.sessions.outcome import compute_result, read_announcement, render_result
 from peermean.statistics.profit.fleet import Fleet
 from peermean.statistics.spec import decode_encoded_spec

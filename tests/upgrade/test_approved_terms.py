@@ -6,7 +6,7 @@ import json
 import pytest
 
 from peermean.errors import ConflictError
-from peermean.node.owner.consent import ConsentStore
+from peermean.owner.consent import ConsentStore
 from peermean.statistics.spec import decode_spec
 from peermean.storage.database import Database
 from peermean.storage.store import Store

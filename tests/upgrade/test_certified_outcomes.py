@@ -9,7 +9,7 @@ import pytest
 from peermean.errors import ConflictError
 from peermean.frozen.structures import read_format_version
 from peermean.membership.roster import load_roster
-from peermean.node.owner.result_figures import derive_figures
+from peermean.owner.result_figures import derive_figures
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.outcome import (
     compute_result,

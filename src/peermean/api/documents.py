@@ -48,6 +48,8 @@ class SessionInfo(SessionStatus, frozen=True, kw_only=True):
     roster_version: int
     organizer: str | None = None
     """None for a result of a roster version that does not list this member."""
+    closes_at: str | msgspec.UnsetType | None = msgspec.UNSET
+    """In ISO 8601. It is unset for a fetched result, and until a light member has read the announcement."""
 
 
 class SessionList(msgspec.Struct, frozen=True):
@@ -187,6 +189,7 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
     silent_links: list[str] = []
     pending_inputs: list[str] = []
     abstaining_holders: dict[str, Literal["open", "closed"]] = {}
+    is_light: bool = False
     token_role: Annotated[Role, Meta(description="The role of the token of this request.")] = "admin"
 
 

@@ -14,7 +14,6 @@ from peermean.membership.identity import Identity
 from peermean.membership.key_files import adopt_next_key, load_next_identity
 from peermean.network.tls import VERSION_MISMATCH_MESSAGE
 from peermean.node.archive.archiver import Archiver
-from peermean.node.automation.export_store import ExportStore
 from peermean.node.automation.runner import Automation
 from peermean.node.automation.schedules import ScheduleStore
 from peermean.node.automation.webhooks import WebhookSender
@@ -24,9 +23,7 @@ from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.monitoring.delay_log import DelayLog
 from peermean.node.monitoring.forgotten_results import ForgottenResultMonitor
 from peermean.node.owner.earlier_results import EarlierResultExchange
-from peermean.node.owner.private_text import render_message
 from peermean.node.owner.proposals import list_veto_warnings
-from peermean.node.owner.result_figures import FigureCache
 from peermean.node.owner.sessions import SessionService
 from peermean.node.owner.turnout import TurnoutPoll
 from peermean.node.passes.runner import PassRunner
@@ -36,6 +33,9 @@ from peermean.node.runtime.roster_copies import RosterCopyStore
 from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.node.runtime.state_loss import list_loss_warnings
 from peermean.node.runtime.store_warnings import list_store_warnings
+from peermean.owner.automation.export_store import ExportStore
+from peermean.owner.private_text import render_message
+from peermean.owner.result_figures import FigureCache
 from peermean.protocol.chain.transitions import SessionStage
 from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import Database

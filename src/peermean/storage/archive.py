@@ -18,10 +18,10 @@ from functools import lru_cache, partial
 from pathlib import Path
 from typing import TypeVar
 
+from peermean.session_rows import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.archive_file import ArchivedValue, ArchiveFile, translate_sqlite_errors
 from peermean.storage.archive_repair import PRIMARY_NAME, ArchiveFiles
 from peermean.storage.compression import Codec
-from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store_format import ARCHIVE_FILE_NAMES, LAST_CHARACTER, StorageError
 
 _GROUP_PATTERN = re.compile("archive/[^/]*/|(?:[^/]*/){3}")

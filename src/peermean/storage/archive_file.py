@@ -16,9 +16,9 @@ from pathlib import Path
 import msgspec
 import zstandard
 
+from peermean.session_rows import PeriodRange, SessionFilter, SessionRow
 from peermean.storage import session_table
 from peermean.storage.compression import Codec, Table, TabularValue
-from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store_format import LAST_CHARACTER, CorruptionError, StorageError, is_replaceable
 
 SERIES_LENGTH = 64

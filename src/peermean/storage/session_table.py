@@ -1,11 +1,9 @@
 """The table of an archive file by which sessions are listed and searched. It is derived from the records."""
 
-import math
 import sqlite3
-from dataclasses import dataclass
-from typing import NamedTuple
 
-from peermean.files.periods import compute_period_key, compute_sort_key, sort_period_indexes
+from peermean.files.periods import compute_period_key, compute_sort_key
+from peermean.session_rows import PeriodRange, SessionFilter, SessionRow
 from peermean.storage import search_blocks
 
 SCHEMA = (
@@ -26,7 +24,6 @@ CREATE INDEX IF NOT EXISTS refused_sessions ON sessions (status) WHERE status = 
 """
 )
 
-Position = tuple[int, float, bytes]
 _Condition = tuple[str, tuple[object, ...]]
 """An SQL expression and its parameters."""
 _ID_LENGTH = 64
@@ -34,93 +31,11 @@ _POSITION_COLUMNS = "roster_version, announced_at, id"
 _POSITION_ORDER = "roster_version DESC, announced_at DESC, id DESC"
 
 
-class SessionRow(NamedTuple):
-    """Rows compare in the order of the session list."""
-
-    roster_version: int
-    announced_at: float
-    id: bytes
-    topic: str
-    period: str
-    status: str
-    finished_at: float
-    """Infinite for an unfinished session."""
-    normalized_name: str
-
-    @property
-    def position(self) -> Position:
-        return self[:3]
-
-    @property
-    def search_text(self) -> str:
-        return f"{self.topic} {self.period} {self.status}".casefold()
-
-    def list_columns(self) -> tuple[object, ...]:
-        return *self, self.search_text, compute_period_key(self.period)
-
-    def summarize_text(self) -> search_blocks.Summary:
-        return search_blocks.Summary.from_session(self[:2], self.topic, f"{self.period} {self.status}")
-
-
-class PeriodRange(NamedTuple):
-    """The `result_count` results of `topic` that end with `last`, or its latest ones."""
-
-    topic: str
-    result_count: int
-    last: SessionRow | None = None
-
-    def sort_and_limit(self, rows: list[SessionRow]) -> list[SessionRow]:
-        """`rows` may have repeated and other sessions."""
-        rows = self.select_results(rows)
-        return self.limit_rows([rows[index] for index in sort_period_indexes([row.period for row in rows])])
-
-    def select_results(self, rows: list[SessionRow]) -> list[SessionRow]:
-        return sorted(
-            {row.id: row for row in rows if row.topic == self.topic and row.status == "done"}.values()
-        )
-
-    def limit_rows(self, rows: list[SessionRow]) -> list[SessionRow]:
-        stop = [row.id for row in rows].index(self.last.id) + 1 if self.last else len(rows)
-        return rows[:stop][-self.result_count :]
-
-
-@dataclass(frozen=True)
-class SessionFilter:
-    """Selects the last `limit` matches, by position or, with `finished_since`, by finish time."""
-
-    limit: int | None = None
-    before: Position | None = None
-    id_prefix: str = ""
-    topic: str | None = None
-    period: str | None = None
-    normalized_name: str | None = None
-    words: tuple[str, ...] = ()
-    finished_since: float | None = None
-    roster_versions: tuple[int, ...] | None = None
-
-    def is_match(self, row: SessionRow) -> bool:
-        """The condition of `select_rows`, for sessions that are not archived yet."""
-        return (
-            (self.before is None or row.position < self.before)
-            and row.id.hex().startswith(self.id_prefix)
-            and self.topic in (None, row.topic)
-            and self.period in (None, row.period)
-            and self.normalized_name in (None, row.normalized_name)
-            and all(word in row.search_text for word in self.words)
-            and (self.finished_since is None or self.finished_since <= row.finished_at < math.inf)
-            and (self.roster_versions is None or row.roster_version in self.roster_versions)
-        )
-
-    def sort_and_limit(self, rows: list[SessionRow]) -> list[SessionRow]:
-        rows = sorted(rows) if self.finished_since is None else sorted(rows, key=lambda row: row.finished_at)
-        return rows if self.limit is None else rows[-self.limit :]
-
-
 def insert_row(connection: sqlite3.Connection, row: SessionRow) -> None:
     cursor = connection.execute(
-        "REPLACE INTO sessions VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", row.list_columns()
+        "REPLACE INTO sessions VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", _list_columns(row)
     )
-    search_blocks.add_summary(connection, cursor.lastrowid or 0, row.summarize_text())
+    search_blocks.add_summary(connection, cursor.lastrowid or 0, _summarize_text(row))
 
 
 def delete_row(connection: sqlite3.Connection, row: SessionRow) -> None:
@@ -218,6 +133,14 @@ def has_row(connection: sqlite3.Connection, row: SessionRow) -> bool:
     ).fetchone()
     return (
         stored is not None
-        and stored[1:] == row.list_columns()
-        and search_blocks.has_summary(connection, stored[0], row.summarize_text())
+        and stored[1:] == _list_columns(row)
+        and search_blocks.has_summary(connection, stored[0], _summarize_text(row))
     )
+
+
+def _list_columns(row: SessionRow) -> tuple[object, ...]:
+    return *row, row.search_text, compute_period_key(row.period)
+
+
+def _summarize_text(row: SessionRow) -> search_blocks.Summary:
+    return search_blocks.Summary.from_session(row[:2], row.topic, f"{row.period} {row.status}")

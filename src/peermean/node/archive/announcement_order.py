@@ -10,7 +10,7 @@ from collections.abc import Iterable, Mapping
 from functools import cmp_to_key
 from typing import NamedTuple
 
-from peermean.storage.session_table import SessionRow
+from peermean.session_rows import SessionRow
 
 
 class ResultOrigin(NamedTuple):

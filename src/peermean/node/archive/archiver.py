@@ -30,9 +30,9 @@ from peermean.protocol.proposals.storage import PROPOSAL_KEY_PREFIXES
 from peermean.protocol.sessions.history import HISTORY_PREFIX
 from peermean.protocol.sessions.registry import get_announcement_key
 from peermean.protocol.sessions.repeats import FILTER_PREFIX, SUMMARY_PREFIX, get_filter_key
+from peermean.session_rows import SessionRow
 from peermean.statistics.repeats.repeat_filter import RepeatFilter, decode_filter
 from peermean.storage.archive_file import ArchivedValue
-from peermean.storage.session_table import SessionRow
 from peermean.storage.store import Store
 from peermean.storage.store_format import CorruptionError, StorageError
 

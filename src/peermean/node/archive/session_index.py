@@ -15,8 +15,8 @@ from peermean.node.archive.earlier_result_store import SESSION_PREFIX, EarlierSe
 from peermean.node.runtime.engines import EngineGroup, RosterEngine
 from peermean.node.runtime.host import get_key_prefix
 from peermean.protocol.sessions.registry import SessionRecord
+from peermean.session_rows import PeriodRange, SessionFilter, SessionRow
 from peermean.statistics.names import normalize_session_name
-from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store import Store
 from peermean.storage.store_format import StorageError
 

@@ -13,13 +13,13 @@ from msgspec.structs import replace
 from peermean.api.documents import SessionInfo
 from peermean.errors import NotFoundError, PeermeanError
 from peermean.files.costs.submissions import ParsedFile
-from peermean.node.owner.inputs import AutomaticInput
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
+from peermean.owner.automation.sessions import AutomaticInput
 from peermean.protocol.lineage.restrictions import list_stricter_settings
+from peermean.session_rows import SessionFilter
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.spec import is_same_spec
-from peermean.storage.session_table import SessionFilter
 
 
 class Resubmitter:

@@ -17,16 +17,16 @@ import msgspec
 from peermean.api.config import NodeConfig, RecurringSession
 from peermean.api.documents import Schedule, SessionInfo
 from peermean.errors import ConflictError, PeermeanError
-from peermean.node.automation.export_store import ExportStore
-from peermean.node.automation.file_access import FileAccess
 from peermean.node.automation.resubmission import Resubmitter
 from peermean.node.automation.schedules import ScheduleStore, check_period
-from peermean.node.automation.standing import MissingExportError, StandingSubmitter, get_action_name
 from peermean.node.monitoring.alerts import STANDING_FAILURE_REASON, AlertMonitor
 from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
 from peermean.node.runtime.guarded_tasks import run_guarded
+from peermean.owner.automation.export_store import ExportStore
+from peermean.owner.automation.file_access import FileAccess
+from peermean.owner.automation.standing import MissingExportError, StandingSubmitter, get_action_name
 from peermean.statistics.data_age import compute_earliest_time
 from peermean.statistics.spec import LEGACY_ENCODING_VERSION, decode_spec
 
@@ -62,6 +62,7 @@ class Automation:
         self._clock = clock
         self._previous_errors: dict[str, str] = {}
         self._standing = StandingSubmitter(config.standing_submissions, sessions, exports)
+        sessions.manual_input_listeners.append(exports.mark_overridden)
         self._resubmitter = Resubmitter(
             engines, sessions, {rule.topic for rule in config.standing_submissions}
         )

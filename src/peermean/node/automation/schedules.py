@@ -11,9 +11,9 @@ from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError
 from peermean.node.automation.schedule_runs import list_runs
 from peermean.node.owner.sessions import SessionService
 from peermean.protocol.core.frames import encode
+from peermean.session_rows import SessionFilter
 from peermean.statistics.data_age import check_closing_time
 from peermean.statistics.names import normalize_name, normalize_session_name
-from peermean.storage.session_table import SessionFilter
 from peermean.storage.store import Store
 
 SHORTEST_PERIOD_HOURS = {"day": 24, "week": 7 * 24, "month": 28 * 24, "quarter": 90 * 24}

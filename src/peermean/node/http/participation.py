@@ -19,7 +19,7 @@ from peermean.node.owner.sessions import SessionService
 from peermean.protocol.core.quorum import decode_bitmap
 from peermean.protocol.instance.results import NO_INPUT_REASON
 from peermean.protocol.sessions.outcome import Outcome, decode_outcome, is_frozen_outcome
-from peermean.storage.session_table import SessionRow
+from peermean.session_rows import SessionRow
 
 PERSISTENT_ABSENCE_DAY_COUNT = 3
 """A member is persistently absent if it missed all sampled results of this many latest days with a result."""

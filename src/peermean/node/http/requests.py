@@ -8,7 +8,6 @@ import io
 import select
 import socket
 import zlib
-from collections.abc import Iterable
 
 from aiohttp import web
 
@@ -17,20 +16,12 @@ from peermean.errors import ConflictError, InvalidInputError
 
 def check_client_connected(request: web.Request) -> None:
     """Raise ConflictError if the client has closed its connection, even if the event loop is unaware."""
-    poller = select.poll()
-    poller.register(get_socket(request).fileno(), select.POLLRDHUP)
-    if poller.poll(0):
-        raise _create_disconnection_error()
-
-
-def check_query_names(request: web.Request, known_names: Iterable[str]) -> None:
-    """An ignored parameter, such as a misspelled `own_costs=false`, could disclose the member's costs."""
-    names = sorted(known_names)
-    for name in request.query:
-        if name not in names:
-            raise InvalidInputError(
-                f"unknown query parameter {name[:80]!r}; this request takes {', '.join(names) or 'none'}"
-            )
+    connection = get_socket(request)
+    if hasattr(select, "POLLRDHUP"):  # Only Linux has it, and a light member's app also runs elsewhere.
+        poller = select.poll()
+        poller.register(connection.fileno(), select.POLLRDHUP)
+        if poller.poll(0):
+            raise _create_disconnection_error()
 
 
 def decompress_body(body: bytes, encoding: str, max_length: int) -> bytes:

@@ -43,9 +43,9 @@ from peermean.protocol.core.frames import ForkRequest, encode
 from peermean.protocol.engine.engine_set import STARTED_KEY
 from peermean.protocol.sessions.outcome import read_contributors
 from peermean.protocol.sessions.registry import SessionRecord, compute_period_digest
+from peermean.session_rows import SessionFilter, SessionRow
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.spec import SessionSpec
-from peermean.storage.session_table import SessionFilter, SessionRow
 
 REQUEST_TIMEOUT_SECONDS = 5.0
 MAX_CACHED_PERIODS = 64

@@ -16,8 +16,8 @@ from peermean.node.runtime.engines import EngineGroup
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.engine.status import UNWRITABLE_REASON
+from peermean.session_rows import SessionFilter
 from peermean.statistics.names import normalize_session_name
-from peermean.storage.session_table import SessionFilter
 
 NOT_COUNTED_ALERT_SECONDS = 86_400
 """How long after its result a session keeps the alert `not_counted`."""

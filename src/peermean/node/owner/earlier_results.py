@@ -41,9 +41,9 @@ from peermean.protocol.core.frames import encode
 from peermean.protocol.core.slots import find_slot_number
 from peermean.protocol.lineage.succession import Gap, decode_succession, starts_chain
 from peermean.protocol.sessions.outcome import Outcome, VerifiedOutcome, read_announcement, verify_outcome
+from peermean.session_rows import SessionFilter, SessionRow
 from peermean.statistics.profit.search import PASS_TOPIC_MARK
 from peermean.statistics.spec import decode_encoded_spec
-from peermean.storage.session_table import SessionFilter, SessionRow
 
 REQUEST_TIMEOUT_SECONDS = 10.0
 MAX_LISTED_RESULTS = 500_000

@@ -29,13 +29,14 @@ from peermean.files.previews import SubmissionPreview
 from peermean.node.lookups.endorsements import Endorsements
 from peermean.node.lookups.period_lookup import PeriodLookup
 from peermean.node.lookups.withdrawal_poll import WithdrawalPoll
-from peermean.node.owner.consent import ConsentStore
 from peermean.node.owner.request_order import RequestOrder
 from peermean.node.owner.session_queries import SessionQueries
-from peermean.node.owner.standing_notices import NoticeStore, describe_changes
 from peermean.node.runtime.engines import EngineGroup
 from peermean.node.runtime.state_loss import StateLossTracker
 from peermean.node.workers.uploads import UploadParser
+from peermean.owner.automation.sessions import AutomaticInput
+from peermean.owner.automation.standing_notices import NoticeStore, describe_changes
+from peermean.owner.consent import ConsentStore
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.exposure import StandingRequest
@@ -45,12 +46,12 @@ from peermean.protocol.sessions.request_rules import (
     validate_encoded_submission,
 )
 from peermean.protocol.status import LossCause
+from peermean.session_rows import SessionFilter
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.projection import find_unchanged_lanes, project_submission
 from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
-from peermean.storage.session_table import SessionFilter
 from peermean.storage.store import Store
 
 WITNESS_TIMEOUT_SECONDS = 20
@@ -70,16 +71,6 @@ class InputRequest(NamedTuple):
     """It runs right before the change, and raises if the request no longer applies."""
     uncertainty_nanoseconds: int = 0
     """How much earlier it can have begun."""
-
-
-class AutomaticInput(NamedTuple):
-    """An input from a standing rule. `parsed` was read under the terms `approved`."""
-
-    approved: SessionSpec
-    parsed: ParsedFile
-    max_repeats: int | None
-    on_stored: Callable[[Submission], None] = lambda _: None
-    """It gets the input on the session's lanes. Its writes commit atomically with that."""
 
 
 class InputService(SessionQueries):

@@ -2,9 +2,8 @@
 
 import asyncio
 import contextlib
-import dataclasses
-import re
 from collections import Counter
+from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
@@ -17,7 +16,6 @@ from peermean.api.documents import (
 from peermean.errors import (
     ConflictError,
     ForbiddenError,
-    InvalidInputError,
     NotFoundError,
     UnavailableError,
 )
@@ -26,26 +24,23 @@ from peermean.membership.roster import Roster
 from peermean.node.archive.earlier_result_store import EarlierResultStore
 from peermean.node.archive.session_index import SessionIndex
 from peermean.node.runtime.engines import EngineGroup, RosterEngine
-from peermean.protocol.sessions.outcome import compute_result, render_result
+from peermean.node.workers.uploads import run_worker
+from peermean.owner.sessions import MemberSessions, format_close_time
 from peermean.protocol.status import SessionStatus
+from peermean.session_rows import PeriodRange, SessionFilter, SessionRow
 from peermean.statistics.contribution_report import ContributionReport
-from peermean.statistics.names import normalize_session_name
 from peermean.statistics.repeats.exposure_report import ExposureReport
-from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission
-from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store import Store
 
 ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120
 _STORAGE_POLL_SECONDS = 1
-_LIST_BATCH_SIZE = 200
-"""A loop over the stored sessions yields to the event loop after this many."""
 
 T = TypeVar("T")
 
 
-class SessionQueries:
+class SessionQueries(MemberSessions):
     """Methods raise the classes of `peermean.errors`."""
 
     def __init__(self, engines: EngineGroup, store: Store) -> None:
@@ -55,6 +50,13 @@ class SessionQueries:
         self._index = SessionIndex(engines, store)
         self._status_events: dict[str, asyncio.Event] = {}
         engines.status_listeners.append(self._handle_status_change)
+
+    @property
+    def store(self) -> Store:
+        return self._store
+
+    async def run_isolated(self, call: Callable[[], T]) -> T:
+        return await run_worker(call)
 
     def holds_input(self, session_id: str, member_index: int) -> bool:
         return self._find_version(session_id).engine.owner.holds_input(session_id, member_index)
@@ -144,28 +146,11 @@ class SessionQueries:
     async def get_session_page(
         self, query: SessionListQuery, roster_versions: tuple[int, ...] | None = None
     ) -> SessionList:
-        """Return the newest `query.limit` matches before `query.cursor`, oldest first.
-
-        A cursor is the ID of a page's oldest session, so later announcements do not shift the next pages.
-        """
         if query.id_prefix and not self.find_rows(SessionFilter(limit=1, id_prefix=query.id_prefix)):
             self._check_not_fetching(query.id_prefix)
-        selection = dataclasses.replace(self._create_filter(query), roster_versions=roster_versions)
-        sessions: list[SessionInfo] = []
-        while rows := self.find_rows(selection):
-            for row in reversed(rows):
-                if len(sessions) == query.limit:
-                    return SessionList(sessions[::-1], next_cursor=sessions[-1].id)
-                with contextlib.suppress(NotFoundError):  # This node no longer has that roster or its key.
-                    sessions.append(self.get_session(row.id.hex()))
-            if len(rows) != selection.limit:
-                break
-            selection = dataclasses.replace(selection, before=rows[0].position)
-            await asyncio.sleep(0)
-        return SessionList(sessions[::-1], next_cursor=msgspec.UNSET if query.limit is None else None)
+        return await super().get_session_page(query, roster_versions)
 
     async def wait_for_session(self, session_id: str, timeout_seconds: float) -> SessionInfo:
-        """Return the session's state once it is final, or after `timeout_seconds`."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 while not self.get_session(session_id).is_final:
@@ -173,19 +158,8 @@ class SessionQueries:
         return self.get_session(session_id)
 
     def get_outcome(self, session_id: str) -> bytes:
-        """Return the certified outcome, which anyone with the roster can verify."""
         outcome = self.earlier_results.read_outcome(session_id)
         return outcome or self._find_version(session_id).engine.owner.get_outcome(session_id)
-
-    async def render_result(self, session_id: str) -> bytes:
-        """Return the result as JSON."""
-        roster = self.get_roster(session_id)
-        return await asyncio.to_thread(render_result, roster, self.get_outcome(session_id))
-
-    async def compute_result(self, session_id: str) -> SessionResult:
-        return await asyncio.to_thread(
-            compute_result, self.get_roster(session_id), self.get_outcome(session_id)
-        )
 
     async def compute_contribution(self, session_id: str) -> ContributionReport:
         if self.earlier_results.find_session(session_id):
@@ -200,20 +174,6 @@ class SessionQueries:
         self._engines.scheduler.wake()
         self._store.call_when_durable(lambda: future.set_result(None))
         await self._wait_for_acknowledgement(future)
-
-    def _create_filter(self, query: SessionListQuery) -> SessionFilter:
-        before = None
-        if query.cursor is not None:
-            is_id = re.fullmatch("[0-9a-f]{64}", query.cursor)
-            if not is_id or not (rows := self.find_rows(SessionFilter(id_prefix=query.cursor))):
-                raise InvalidInputError(f"cursor {query.cursor[:80]!r} is not a next_cursor of this node")
-            before = rows[0].position
-        limit = min(query.limit or _LIST_BATCH_SIZE, _LIST_BATCH_SIZE) + 1
-        words = tuple(set(query.search.casefold().split()))
-        if query.normalize and query.topic is not None and query.period is not None:
-            name = normalize_session_name(query.topic, query.period)
-            return SessionFilter(limit, before, query.id_prefix, normalized_name=name, words=words)
-        return SessionFilter(limit, before, query.id_prefix, query.topic, query.period, words=words)
 
     def _find_version(self, session_id: str) -> RosterEngine:
         for version in reversed(self._engines.versions):
@@ -263,8 +223,10 @@ class SessionQueries:
 
 
 def _describe_session(version: RosterEngine, status: SessionStatus) -> SessionInfo:
+    record = version.engine.lifecycle.registry.read_required_record(bytes.fromhex(status.id))
     return SessionInfo(
         *msgspec.structs.astuple(status),
         roster_version=version.roster.version,
-        organizer=version.engine.owner.get_organizer(status.id),
+        organizer=version.roster.members[record.organizer].name,
+        closes_at=format_close_time(record.closes_at),
     )

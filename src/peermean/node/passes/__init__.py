@@ -1,1 +1,1 @@
-"""The later passes of profit sessions. `statistics.profit` has their mathematics."""
+"""Announces and closes the later passes of profit sessions. `owner.passes` has a member's side."""

@@ -18,10 +18,10 @@ from peermean.membership.identity import Identity
 from peermean.node.owner.earlier_results import EarlierResultExchange
 from peermean.node.owner.sessions import SessionService
 from peermean.node.owner.turnout import TurnoutPoll
-from peermean.node.passes.answers import PassAnswerer
-from peermean.node.passes.progress import Progress, ProgressReader
 from peermean.node.runtime.engines import EngineGroup
 from peermean.node.runtime.guarded_tasks import run_guarded
+from peermean.owner.passes.answers import PassAnswerer
+from peermean.owner.passes.progress import Progress, ProgressReader
 from peermean.protocol.chain.refusals import compute_min_input_count
 from peermean.storage.store import Store
 

@@ -9,8 +9,8 @@ from peermean.api.config import StandingSubmission
 from peermean.api.passes import PassAnswer, PassQuestion
 from peermean.errors import ConflictError, InvalidInputError
 from peermean.membership.identity import Identity
-from peermean.node.owner.sessions import SessionService
-from peermean.node.passes.progress import Progress, ProgressReader
+from peermean.owner.automation.sessions import AutomaticSessions
+from peermean.owner.passes.progress import Progress, ProgressReader
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.statistics.profit.fleet import Fleet
 from peermean.statistics.repeats.differencing import summarize_submission
@@ -22,7 +22,7 @@ class PassAnswerer:
 
     def __init__(
         self,
-        sessions: SessionService,
+        sessions: AutomaticSessions,
         progress: ProgressReader,
         identity: Identity,
         rules: Sequence[StandingSubmission],

@@ -6,7 +6,7 @@ import msgspec
 
 from peermean.api.documents import SubmissionReceipt
 from peermean.crypto.hashing import compute_digest
-from peermean.storage.store import Store
+from peermean.owner.sessions import MemberStore
 
 _NOTICES_PREFIX = "node/standing-notices/"
 _MAX_LISTED_CHANGES = 10
@@ -15,7 +15,7 @@ _MAX_LISTED_CHANGES = 10
 class NoticeStore:
     """A notice lasts until its input is replaced, or its session has ended and the topic has a later one."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: MemberStore) -> None:
         self._store = store
 
     def save_notice(self, topic: str, session_id: str, text: str, unfinished_ids: Container[str]) -> None:

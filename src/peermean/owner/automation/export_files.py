@@ -4,10 +4,10 @@ A truncated workbook is an invalid ZIP archive, which the reader rejects. Text h
 of a cut makes it wait. Nothing here depends on a session.
 """
 
-import fcntl
 import os
 import re
 import signal
+import sys
 import time
 from collections.abc import Container
 from dataclasses import dataclass, field
@@ -18,7 +18,7 @@ from typing import NamedTuple
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import UnavailableError
 from peermean.files.readers.workbooks import is_workbook
-from peermean.node.automation.file_access import FileAccess
+from peermean.owner.automation.file_access import FileAccess
 
 MIN_FILE_AGE_SECONDS = 2.0
 """A file that changed more recently may be incomplete."""
@@ -211,6 +211,10 @@ def _has_local_writer(file: Path) -> bool:
 
     They are unavailable for another user's file. A network file system also refuses them without a writer.
     """
+    if sys.platform != "linux":
+        return False
+    import fcntl
+
     with file.open("rb") as stream:
         try:
             # A writer that opens the file during the lease raises this signal. SIGIO would end the process.

@@ -10,11 +10,11 @@ from peermean.api.config import StandingSubmission
 from peermean.crypto.hashing import compute_digest
 from peermean.files.costs.submissions import ParsedFile
 from peermean.files.previews import ReadReport
-from peermean.node.automation.export_decisions import SubmittedExport
-from peermean.node.automation.export_files import ExportOutline
+from peermean.owner.automation.export_decisions import SubmittedExport
+from peermean.owner.automation.export_files import ExportOutline
+from peermean.owner.sessions import MemberStore
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import Submission
-from peermean.storage.store import Store
 
 _SUBMITTED_PREFIX = "node/submitted-exports/"
 _LATEST_USE_PREFIX = "node/latest-export-use/"
@@ -38,7 +38,7 @@ class _PendingExport(NamedTuple):
 
 
 class ExportStore:
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: MemberStore) -> None:
         self._store = store
 
     def save_export(

@@ -16,11 +16,11 @@ import numpy as np
 from peermean.api.documents import ComparisonQuery
 from peermean.errors import InvalidInputError, LimitExceededError, NotFoundError
 from peermean.files.reports.comparisons import ComparedLane, ComparedPeriod, Comparison
-from peermean.node.owner.result_figures import EXTRA_DECIMALS, FigureCache, ResultFigures, round_figures
-from peermean.node.owner.sessions import SessionService
+from peermean.owner.result_figures import EXTRA_DECIMALS, FigureCache, ResultFigures, round_figures
+from peermean.owner.sessions import MemberSessions
+from peermean.session_rows import PeriodRange, SessionFilter, SessionRow
 from peermean.statistics.catalog import DISTANCE_ATTRIBUTES
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
-from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 
 MAX_ROW_COUNT = 250_000
 PROFIT_NOTE = (
@@ -57,13 +57,14 @@ class _Period:
 
 
 class ComparisonService:
-    def __init__(self, sessions: SessionService, figures: FigureCache) -> None:
+    def __init__(self, sessions: MemberSessions, figures: FigureCache) -> None:
         self._sessions = sessions
         self._figures = figures
 
     async def compare_session(self, session_id: str, query: ComparisonQuery) -> Comparison:
         """Compare one done session with the period before it."""
         row = await self._find_result_row(session_id)
+        await self._sessions.load_topic(row.topic)
         return await self._compare_periods(
             self._list_period_results(PeriodRange(row.topic, 2, row)), 1, query
         )
@@ -75,12 +76,14 @@ class ComparisonService:
         last = None if last_session_id is None else await self._find_result_row(last_session_id)
         if last is not None and last.topic != topic:
             raise InvalidInputError(f"last_session has the topic {last.topic!r}, not {topic!r}")
+        await self._sessions.load_topic(topic)
         history = self._list_period_results(PeriodRange(topic, period_count + 1, last))
         if not history:
             raise NotFoundError(f"topic {topic!r} has no result on this node")
         return await self._compare_periods(history, period_count, query)
 
     async def _find_result_row(self, session_id: str) -> SessionRow:
+        await self._sessions.load_session(session_id)
         session = self._sessions.get_session(session_id)
         if session.status != "done":
             await self._sessions.compute_result(session.id)  # Raises the reason why it has none.
@@ -118,6 +121,7 @@ class ComparisonService:
     ) -> Comparison:
         periods = []
         for session in history:
+            await self._sessions.load_session(session.id.hex())
             figures = await self._figures.load_figures(session.topic, session.id.hex())
             periods.append(self._load_period(session, figures, query.own_costs))
             await asyncio.sleep(0)

@@ -16,15 +16,15 @@ from peermean.api.passes import PassSummary, PricedLane, PriceReport
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError
 from peermean.membership.roster import Roster
-from peermean.node.owner.sessions import SessionService
+from peermean.owner.sessions import MemberSessions
 from peermean.protocol.chain.refusals import CANCELLATION_REASON, compute_min_input_count
 from peermean.protocol.core.slots import find_slot_number
 from peermean.protocol.sessions.outcome import Outcome, decode_outcome
+from peermean.session_rows import SessionFilter
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.profit.search import PriceSearch
 from peermean.statistics.results import LaneResult, SessionResult
 from peermean.statistics.spec import FloatArray, SessionSpec, encode_spec
-from peermean.storage.session_table import SessionFilter
 
 MAX_ATTEMPT_COUNT = 3
 """A pass that is refused has opened nothing, and is announced again."""
@@ -95,7 +95,7 @@ class Progress:
 
 
 class ProgressReader:
-    def __init__(self, sessions: SessionService) -> None:
+    def __init__(self, sessions: MemberSessions) -> None:
         self._sessions = sessions
         self._cache: dict[str, tuple[Progress, float]] = {}
         """With the monotonic time of the last read, oldest first."""
@@ -117,6 +117,7 @@ class ProgressReader:
 
     async def read_progress(self, session_id: str) -> Progress | None:
         """Return None while the first pass has no result."""
+        await self._sessions.load_session(session_id)
         session = self._sessions.get_session(session_id)
         if session.id in self._cache:
             progress, _ = self._cache[session.id]
@@ -130,6 +131,7 @@ class ProgressReader:
             roster = self._sessions.get_roster(session.id)
             progress = await asyncio.to_thread(Progress.from_first_pass, spec, result, roster)
         while not progress.search.is_complete:
+            await self._sessions.load_period(progress.next_spec.topic, progress.next_spec.period)
             progress = self._find_attempt(self._sessions.get_organizer(session.id), progress)
             if (attempt := progress.current) is None or attempt.status != "done":
                 break

@@ -15,7 +15,7 @@ from peermean.api.documents import DEFAULT_PERIOD_COUNT
 from peermean.crypto.hashing import compute_digest
 from peermean.files.reports.results import ResultDocument, describe_protections, label_protections
 from peermean.membership.roster import Roster
-from peermean.node.owner.sessions import SessionService
+from peermean.owner.sessions import MemberSessions, MemberStore
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.sessions.outcome import (
     Outcome,
@@ -27,7 +27,6 @@ from peermean.protocol.sessions.outcome import (
 from peermean.statistics.results import SessionResult, WithheldReason
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec, decode_encoded_spec
 from peermean.statistics.vector.columns import LaneColumns
-from peermean.storage.store import Store
 
 EXTRA_DECIMALS = 2
 """A compared figure has this many more decimals than a cost."""
@@ -72,7 +71,7 @@ class ResultFigures(msgspec.Struct, frozen=True):
 class FigureCache:
     """Results never change, so an entry is invalid only for another `software_version`."""
 
-    def __init__(self, sessions: SessionService, store: Store, software_version: str) -> None:
+    def __init__(self, sessions: MemberSessions, store: MemberStore, software_version: str) -> None:
         self._sessions = sessions
         self._store = store
         self._prefix = f"{FIGURES_PREFIX}{software_version}/"
@@ -107,6 +106,7 @@ class FigureCache:
         cache = self._cached_figures
         figures = cache.pop(session_id, None) or self._read_figures(topic, session_id)
         if figures is None:
+            await self._sessions.load_session(session_id)
             roster, outcome = self._sessions.get_roster(session_id), self._sessions.get_outcome(session_id)
             generation, figures = await asyncio.to_thread(derive_figures, roster, outcome)
             self._store_figures(topic, session_id, generation, figures)

@@ -12,8 +12,8 @@ import msgspec
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError
 from peermean.files.costs.submissions import ParsedFile
-from peermean.node.automation.export_files import TAIL_LINE_COUNT, ExportFile, TailLine
-from peermean.storage.session_table import SessionRow
+from peermean.owner.automation.export_files import TAIL_LINE_COUNT, ExportFile, TailLine
+from peermean.session_rows import SessionRow
 
 CORRECTION_WINDOW_SECONDS = 3600.0
 """After a period's first submission, an undated file may change for this long. The shortest period is a day,

@@ -13,7 +13,6 @@ import msgspec
 
 from peermean.errors import LimitExceededError
 from peermean.files.reports.results import export_result
-from peermean.node.workers.uploads import run_worker
 
 Document = TypeVar("Document")
 
@@ -24,7 +23,8 @@ class Exporter:
     Its worker is not that of uploads, so an export never delays a submission.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, run_isolated: Callable[[Callable[[], bytes]], Awaitable[bytes]]) -> None:
+        self._run_isolated = run_isolated
         self._worker_lock = asyncio.Lock()
         self._thread_lock = asyncio.Lock()
 
@@ -40,7 +40,7 @@ class Exporter:
         async with self._worker_lock:
             document = await load_document()
             try:
-                return await run_worker(partial(export, document, file_format))
+                return await self._run_isolated(partial(export, document, file_format))
             except LimitExceededError as error:
                 raise LimitExceededError("the workbook is too large to write; use format csv") from error
 

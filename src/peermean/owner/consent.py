@@ -19,10 +19,10 @@ from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError, NotFoundError
 from peermean.files.costs.approved_terms import MIN_APPROVED_ID_LENGTH, TermsStore
 from peermean.files.periods import get_period_format
+from peermean.owner.sessions import MemberStore
 from peermean.statistics.names import normalize_name, normalize_session_name
 from peermean.statistics.projection import are_parameters_approved, find_unchanged_lanes
 from peermean.statistics.spec import UNENCODED_GRACE_SECONDS, SessionSpec, encode_spec
-from peermean.storage.store import Store
 
 _APPROVED_TERMS_PREFIX = "node/approved-terms/"
 _WITHDRAWN_PERIOD_PREFIX = "node/withdrawn-periods/"
@@ -39,10 +39,10 @@ class ConsentStore(TermsStore):
     """`find_withdrawn_session` searches the sessions with a result of `normalize_session_name`."""
 
     def __init__(
-        self, store: Store, find_withdrawn_session: Callable[[str], str | None] = lambda _: None
+        self, store: MemberStore, find_withdrawn_session: Callable[[str], str | None] = lambda _: None
     ) -> None:
         super().__init__(store)
-        self._store: Store = store
+        self._store: MemberStore = store
         self._find_withdrawn_session = lru_cache(maxsize=1024)(find_withdrawn_session)
         self._withdrawal_counts: Counter[str] = Counter()
         self._withdrawal_histories: dict[str, dict[int, bytes | None]] = {}

@@ -37,7 +37,7 @@ from peermean.errors import (
 )
 from peermean.files.costs.submissions import ParsedFile
 from peermean.files.options import ReadOptions, parse_read_options
-from peermean.node.automation.export_decisions import (
+from peermean.owner.automation.export_decisions import (
     ExportSummary,
     SubmittedExport,
     check_first_undated_export,
@@ -46,16 +46,15 @@ from peermean.node.automation.export_decisions import (
     may_be_window,
     summarize_export,
 )
-from peermean.node.automation.export_files import ExportFile, ExportOutline, ExportWatcher
-from peermean.node.automation.export_store import ExportStore
-from peermean.node.owner.inputs import AutomaticInput
-from peermean.node.owner.private_text import mark_private
-from peermean.node.owner.sessions import SessionService
+from peermean.owner.automation.export_files import ExportFile, ExportOutline, ExportWatcher
+from peermean.owner.automation.export_store import ExportStore
+from peermean.owner.automation.sessions import AutomaticInput, AutomaticSessions
+from peermean.owner.private_text import mark_private
+from peermean.session_rows import SessionFilter
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.periods import parse_period
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import Submission, create_empty_submission
-from peermean.storage.session_table import SessionFilter
 
 MAX_QUEUE_SECONDS = 1.0
 """In one pass, no further session of an organizer and topic starts after its others have taken this long."""
@@ -174,7 +173,7 @@ class _Follower:
 
 class StandingSubmitter:
     def __init__(
-        self, rules: Sequence[StandingSubmission], sessions: SessionService, exports: ExportStore
+        self, rules: Sequence[StandingSubmission], sessions: AutomaticSessions, exports: ExportStore
     ) -> None:
         self._rules = {rule.topic: rule for rule in rules}
         self._sessions = sessions
@@ -182,7 +181,6 @@ class StandingSubmitter:
         self._watcher = ExportWatcher()
         self._followers: dict[str, _Follower] = {}
         self._uncounted_ids: set[str] = set()
-        sessions.manual_input_listeners.append(exports.mark_overridden)
 
     def list_due_sessions(self) -> list[SessionInfo]:
         """Return the sessions that follow a file, and forget the state of all others."""

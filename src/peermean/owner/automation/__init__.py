@@ -1,0 +1,1 @@
+"""Standing submissions: the files that they follow, and the decisions on each export."""

@@ -1,0 +1,66 @@
+"""What standing submissions and the answers to later passes need of a member's sessions."""
+
+from collections.abc import Callable, Container
+from typing import NamedTuple, Protocol
+
+from peermean.api.documents import SessionInfo
+from peermean.files.costs.submissions import ParsedFile
+from peermean.files.options import ReadOptions
+from peermean.owner.automation.standing_notices import NoticeStore
+from peermean.owner.sessions import MemberSessions
+from peermean.protocol.sessions.exposure import StandingRequest
+from peermean.statistics.spec import FloatArray, SessionSpec
+from peermean.statistics.submission import Submission
+
+
+class AutomaticInput(NamedTuple):
+    """An input from a standing rule. `parsed` was read under the terms `approved`."""
+
+    approved: SessionSpec
+    parsed: ParsedFile
+    max_repeats: int | None
+    on_stored: Callable[[Submission], None] = lambda _: None
+    """It gets the input on the session's lanes. Its writes commit atomically with that."""
+
+
+class FileParser(Protocol):
+    async def parse_upload(
+        self, data: bytes, spec: SessionSpec, options: ReadOptions, ranges: FloatArray | None
+    ) -> ParsedFile:
+        """Run `parse_file` beside the event loop, with the topic's saved options."""
+
+
+class AutomaticSessions(MemberSessions, Protocol):
+    """The unfinished sessions, and the other sessions of their periods, are loaded."""
+
+    standing_notices: NoticeStore
+
+    @property
+    def uploads(self) -> FileParser: ...
+
+    def list_unfinished_sessions(self) -> list[SessionInfo]: ...
+
+    def list_inputs_without_origin(self, topics: Container[str]) -> list[str]:
+        """Return the open sessions of `topics` for which `PeriodLocks.lacks_origin` holds."""
+
+    def accepts_automatic_input(self, session_id: str) -> bool:
+        """See `SubmissionStore.accepts_automatic_input`."""
+
+    def is_withdrawn(self, session_id: str) -> bool: ...
+
+    def has_automatic_call(self, session_id: str) -> bool:
+        """Return whether an automatic input to the session is stored, and not committed yet."""
+
+    async def request_endorsement(self, session_id: str) -> None:
+        """Confirm with other members that the store lacks no request to the session."""
+
+    def select_standing_terms(self, session_id: str, checks_period_format: bool) -> SessionSpec:
+        """Return the specification to read a standing file with, or raise why the session gets none."""
+
+    async def submit_automatic_input(self, session_id: str, automatic: AutomaticInput) -> None:
+        """Submit on the lanes that the session has kept, and return before the input is committed."""
+
+    async def submit_pass_answer(
+        self, session_id: str, answer: Submission, standing: StandingRequest
+    ) -> None:
+        """Like `submit_automatic_input`, for a later pass of a profit session."""

@@ -1,0 +1,135 @@
+"""The operations of `ENDPOINTS` that are the same for a node and a light member.
+
+Each method has the name of its operation, and returns a document or a `Response`.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from functools import partial
+from http import HTTPStatus
+from typing import Protocol
+
+import msgspec
+
+from peermean.api.documents import (
+    ComparisonQuery,
+    HistoryQuery,
+    ResultQuery,
+    SessionListQuery,
+    StatusQuery,
+    StoredInput,
+    TemplateQuery,
+)
+from peermean.api.passes import PassAnswer, PriceReport
+from peermean.crypto.hashing import compute_digest
+from peermean.errors import InvalidInputError
+from peermean.files.costs.submissions import describe_submission
+from peermean.files.reports.comparisons import export_comparison
+from peermean.files.reports.export import MEDIA_TYPES
+from peermean.files.reports.templates import export_template
+from peermean.owner.comparisons import ComparisonService
+from peermean.owner.exports import Document, Exporter, convert_result, encode_json
+from peermean.owner.passes.answers import PassAnswerer
+from peermean.owner.requests import Request, Response
+from peermean.owner.result_figures import FigureCache
+from peermean.owner.sessions import MemberSessions
+
+
+class Passes(Protocol):
+    answerer: PassAnswerer
+
+    async def read_report(self, session_id: str) -> PriceReport: ...
+
+
+class MemberHandlers:
+    def __init__(self, sessions: MemberSessions, figures: FigureCache, passes: Passes) -> None:
+        self._sessions = sessions
+        self._passes = passes
+        self._comparisons = ComparisonService(sessions, figures)
+        self._exporter = Exporter(sessions.run_isolated)
+
+    async def get_exposure(self, request: Request) -> object:
+        return self._sessions.build_exposure_report()
+
+    async def list_sessions(self, request: Request) -> object:
+        return await self._sessions.get_session_page(request.parse_query(SessionListQuery))
+
+    async def get_session(self, request: Request) -> object:
+        timeout_seconds = request.parse_query(StatusQuery).wait
+        return await self._sessions.wait_for_session(request.session_id, timeout_seconds)
+
+    async def get_spec(self, request: Request) -> object:
+        spec = await self._sessions.fetch_spec(request.session_id)
+        defaults = {name: getattr(spec, name) for name in ("decimals", "statistics", "mode")}
+        return defaults | msgspec.to_builtins(spec, enc_hook=list)
+
+    async def get_template(self, request: Request) -> object:
+        file_format = request.parse_query(TemplateQuery).format
+        spec = await self._sessions.fetch_spec(request.session_id)
+        return Response(await asyncio.to_thread(export_template, spec, file_format), MEDIA_TYPES[file_format])
+
+    async def get_input(self, request: Request) -> object:
+        await self._sessions.load_session(session_id := request.session_id)
+        spec, submission = self._sessions.get_spec(session_id), self._sessions.get_submission(session_id)
+        etag = f'"{compute_digest("input-etag", submission.to_bytes()).hex()}"'
+        if request.headers.get("If-None-Match") == etag:
+            return Response(b"", status=HTTPStatus.NOT_MODIFIED, headers={"ETag": etag})
+        response = Response.from_result(StoredInput(describe_submission(spec, submission)))
+        return response._replace(headers={"ETag": etag})
+
+    async def get_prices(self, request: Request) -> object:
+        return await self._passes.read_report(request.session_id)
+
+    async def get_pass_question(self, request: Request) -> object:
+        return await self._passes.answerer.get_question(request.session_id)
+
+    async def answer_pass(self, request: Request) -> object:
+        async with request.receive_upload() as data:
+            try:
+                answer = msgspec.json.decode(data, type=PassAnswer)
+            except msgspec.DecodeError as error:
+                raise InvalidInputError(f"invalid answer: {error}") from error
+            await self._passes.answerer.submit_function_costs(request.session_id, answer)
+        return await self.get_prices(request)
+
+    async def get_outcome(self, request: Request) -> object:
+        await self._sessions.load_session(request.session_id)
+        return Response(self._sessions.get_outcome(request.session_id))
+
+    async def get_result(self, request: Request) -> object:
+        file_format = request.parse_query(ResultQuery).format
+        await self._sessions.load_session(request.session_id)
+        render_result = partial(self._sessions.render_result, request.session_id)
+        return await self._export_document(request, convert_result, render_result, file_format)
+
+    async def get_contribution(self, request: Request) -> object:
+        compute_contribution = partial(self._sessions.compute_contribution, request.session_id)
+        return await self._export_document(request, encode_json, compute_contribution, "json")
+
+    async def get_comparison(self, request: Request) -> object:
+        query = request.parse_query(ComparisonQuery, "filter")
+        compare = partial(self._comparisons.compare_session, request.session_id, query)
+        file_format = request.parse_query(ResultQuery).format
+        return await self._export_document(request, export_comparison, compare, file_format)
+
+    async def get_history(self, request: Request) -> object:
+        history, query = request.parse_query(HistoryQuery), request.parse_query(ComparisonQuery, "filter")
+        compare = partial(
+            self._comparisons.compare_topic, history.topic, history.periods, query, history.last_session
+        )
+        file_format = request.parse_query(ResultQuery).format
+        return await self._export_document(request, export_comparison, compare, file_format)
+
+    async def _export_document(
+        self,
+        request: Request,
+        export: Callable[[Document, str], bytes],
+        load_document: Callable[[], Awaitable[Document]],
+        file_format: str,
+    ) -> Response:
+        def load_if_connected() -> Awaitable[Document]:
+            request.check_connected()
+            return load_document()
+
+        body = await self._exporter.export_document(export, load_if_connected, file_format)
+        return Response(body, MEDIA_TYPES[file_format])

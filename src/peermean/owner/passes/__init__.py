@@ -1,0 +1,1 @@
+"""The later passes of profit sessions. `statistics.profit` has their mathematics."""
