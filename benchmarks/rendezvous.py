@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from collections.abc import Callable
 from typing import Any
 
 CONNECT_ATTEMPTS = 600
@@ -32,15 +33,27 @@ class Rendezvous:
 
     async def gather(self, value: Any = None, share: bool = True) -> list[Any]:
         """Wait for every host. Host 0 gets all values, its own first; the others too with `share`."""
+        values = []
+
+        def keep_values(host_values: list[Any]) -> list[Any]:
+            values.extend(host_values)
+            return values if share else []
+
+        return await self.reduce(value, keep_values) or values
+
+    async def reduce(self, value: Any, combine: Callable[[list[Any]], Any]) -> Any:
+        """Wait for every host, and return what `combine` returns on host 0 for all values."""
         if self._host_index > 0:
             reader, writer = self._streams[0]
             writer.write(json.dumps(value).encode() + b"\n")
             return json.loads(await reader.readline())
         values = [value, *[json.loads(await reader.readline()) for reader, _ in self._streams]]
+        result = combine(values)
+        line = json.dumps(result).encode() + b"\n" if self._streams else b""
         for _, writer in self._streams:
-            writer.write(json.dumps(values if share else []).encode() + b"\n")
+            writer.write(line)
             await writer.drain()
-        return values
+        return result
 
     async def _dial(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         for _ in range(CONNECT_ATTEMPTS):

@@ -5,6 +5,7 @@
     python -m benchmarks.burst --runs 40,40:workload=calm,40:rate=4         # options for single runs
     python -m benchmarks.burst --runs 40,40:fail=region:fail-after=0        # a quarter stops at the close
     python -m benchmarks.burst --runs 40,40:spread=10                       # closes spread over 10 s
+    python -m benchmarks.burst --nodes 64 --runs 40,40:uplink-mbit=20:round-trip-ms=60   # office links
     python -m benchmarks.burst --light-members 9000 --runs 10,10:joins=100:departures=100,10
 
 Nodes pause from the announcement on. Each member submits all its files at once, and a deadline rush of late
@@ -25,6 +26,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from contextlib import ExitStack
 from pathlib import Path
 
 import aiohttp
@@ -35,17 +37,20 @@ from benchmarks.burst.api import MAX_CONNECTIONS_PER_NODE, NodeRequests, read_cp
 from benchmarks.burst.checks import ResultChecker
 from benchmarks.burst.faults import Cheaters
 from benchmarks.burst.light import LightMembers
-from benchmarks.burst.options import list_runs, parse_options
+from benchmarks.burst.options import list_runs, needs_emulation, parse_options
 from benchmarks.burst.report import build_report, format_report
 from benchmarks.burst.run import Run
 from benchmarks.burst.tracing import enable_tracing
+from benchmarks.burst.uplinks import RunUplinks
 from benchmarks.burst.workload import BenchmarkSession, Workload
+from benchmarks.links.cluster import LinkPlan, place_nodes
+from benchmarks.links.network import EmulatedNetwork, EmulationUnavailableError
 from benchmarks.rendezvous import Rendezvous
 from peermean.cluster.plan import LOOPBACK_HOST, ClusterPlan, create_plan
 from peermean.cluster.processes import Cluster, create_cluster
 
 WARMUP_OPTIONS = {"name": "warm-up", "lead": 1.0, "rush_rate": 0, "rate": 0, "spread": 0, "fail": None}
-WARMUP_OPTIONS |= {"joins": 0, "departures": 0}
+WARMUP_OPTIONS |= {"joins": 0, "departures": 0, "uplink_mbit": 0, "round_trip_ms": (0, 0), "slow_share": 0}
 
 
 def create_benchmark_plan(options: argparse.Namespace) -> ClusterPlan:
@@ -64,7 +69,19 @@ def create_benchmark_plan(options: argparse.Namespace) -> ClusterPlan:
         organizer_count=options.organizers,
         light_member_count=options.light_members,
     )
-    return replace(plan, shares_rosters=not any(run.joins or run.departures for run in list_runs(options)))
+    plan = replace(plan, shares_rosters=not any(run.joins or run.departures for run in list_runs(options)))
+    return LinkPlan.from_plan(plan, needs_emulation(options), options.outbound_only_share)
+
+
+def start_network(options: argparse.Namespace, stack: ExitStack) -> EmulatedNetwork:
+    """Give every member a host, also those that join later."""
+    member_count = options.nodes + options.light_members + sum(run.joins for run in list_runs(options))
+    try:
+        network = stack.enter_context(EmulatedNetwork(member_count, options.congestion_control))
+    except EmulationUnavailableError as error:
+        raise SystemExit(error) from error
+    stack.enter_context(place_nodes(network))
+    return network
 
 
 async def measure_runs(
@@ -73,6 +90,7 @@ async def measure_runs(
     cluster: Cluster,
     light: LightMembers,
     checker: ResultChecker,
+    network: EmulatedNetwork | None,
 ) -> list[str]:
     """Return the failed checks, which only host 0 learns."""
     runs = list_runs(options)
@@ -92,9 +110,10 @@ async def measure_runs(
         connector = aiohttp.TCPConnector(limit=0, limit_per_host=MAX_CONNECTIONS_PER_NODE)
         async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as http:
             requests = NodeRequests(nodes, light, http)
-            figures = await Run(run, plan, cheaters.strategies, requests, rendezvous, sessions).measure(
-                checker
-            )
+            uplinks = RunUplinks(run, network)
+            figures = await Run(
+                run, plan, cheaters.strategies, requests, rendezvous, sessions, uplinks
+            ).measure(checker)
         host_figures = await rendezvous.gather(figures, share=False)
         if options.host_index == 0:
             report = {"run": run.name, "lanes": run.lanes} | build_report(host_figures, plan.node_count)
@@ -117,16 +136,18 @@ async def measure_runs(
     if options.idle_seconds:
         milliseconds = await rendezvous.gather(await measure_idle_cpu(cluster, options.idle_seconds))
         if options.host_index == 0:
-            print(json.dumps({"idle_cpu_milliseconds_per_minute": round(np.mean(milliseconds))}), flush=True)
+            mean = np.mean([*itertools.chain(*milliseconds)])
+            print(json.dumps({"idle_cpu_milliseconds_per_minute": round(mean)}), flush=True)
     return failures
 
 
-async def measure_idle_cpu(cluster: Cluster, duration_seconds: float) -> float:
-    """Return the mean CPU milliseconds per minute of the honest local nodes."""
+async def measure_idle_cpu(cluster: Cluster, duration_seconds: float) -> list[float]:
+    """Return the CPU milliseconds per minute of each honest local node."""
     nodes = {index: node for index, node in enumerate(cluster.nodes) if not node.cheater}
     cpu_before = read_cpu_seconds(nodes)
     await asyncio.sleep(duration_seconds)
-    return 60_000 * (read_cpu_seconds(nodes) - cpu_before).total() / len(nodes) / duration_seconds
+    cpu_seconds = read_cpu_seconds(nodes) - cpu_before
+    return [60_000 * cpu_seconds[index] / duration_seconds for index in nodes]
 
 
 def main() -> None:
@@ -134,18 +155,18 @@ def main() -> None:
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     plan = create_benchmark_plan(options)
-    with (
-        tempfile.TemporaryDirectory(dir=options.directory) as directory,
-        ResultChecker(options.failure_directory) as checker,
-        LightMembers(plan, options, Path(directory).absolute()) as light,
-    ):
+    with ExitStack() as stack:
+        directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.directory))
+        checker = stack.enter_context(ResultChecker(options.failure_directory))
+        network = start_network(options, stack) if needs_emulation(options) else None
+        light = stack.enter_context(LightMembers(plan, options, Path(directory).absolute(), network))
         signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
         enable_tracing(Path(directory).absolute() / "traces")
         cluster = create_cluster(
             Path(directory), replace(plan, cheaters={}) if options.honest_runs else plan, options.host_index
         )
         try:
-            failures = asyncio.run(measure_runs(options, plan, cluster, light, checker))
+            failures = asyncio.run(measure_runs(options, plan, cluster, light, checker, network))
         finally:
             cluster.stop()
             _print_logged_errors(cluster)

@@ -13,7 +13,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any
@@ -21,6 +21,7 @@ from unittest.mock import patch
 
 import msgspec
 
+from benchmarks.links.network import EmulatedNetwork, enter_namespace
 from peermean.alliance.member_directory import create_light_member
 from peermean.api.config import CONFIG_FILE_NAME
 from peermean.api.documents import ERROR_STATUSES
@@ -39,7 +40,9 @@ SPARE_WORKER_COUNT = 16
 class LightMembers(ProcessPoolExecutor):
     """Create it before any thread or socket. Members have the indexes of `ClusterPlan.get_any_name`."""
 
-    def __init__(self, plan: ClusterPlan, options: argparse.Namespace, directory: Path) -> None:
+    def __init__(
+        self, plan: ClusterPlan, options: argparse.Namespace, directory: Path, network: EmulatedNetwork | None
+    ) -> None:
         super().__init__(options.light_workers + SPARE_WORKER_COUNT, multiprocessing.get_context("fork"))
         self.active_members = list(range(plan.node_count, plan.node_count + plan.light_member_count))
         """Those of all hosts."""
@@ -54,6 +57,7 @@ class LightMembers(ProcessPoolExecutor):
         self._locks: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
         """A member's state admits one process, so a second request would only occupy a worker."""
         self._plan = plan
+        self._network = network
         self._host_index = options.host_index
         self._directory = directory
         if self.active_members:
@@ -105,8 +109,14 @@ class LightMembers(ProcessPoolExecutor):
         return {session_id: failures.get(session_id, (status, reply)) for session_id in files}
 
     async def _run_request(self, member: int, method: Callable[..., Any], *arguments: Any) -> tuple[int, Any]:
+        namespace_path = self._network.namespace_paths[member] if self._network else None
         future = self.submit(
-            _run_request, self._get_config_file(member), self.strategies.get(member), method, arguments
+            _run_request,
+            self._get_config_file(member),
+            namespace_path,
+            self.strategies.get(member),
+            method,
+            arguments,
         )
         status, reply, cpu_seconds = await asyncio.wrap_future(future)
         if member not in self.strategies:
@@ -127,12 +137,20 @@ def _submit_files(client: Client, files: dict[str, bytes]) -> dict[str, tuple[in
 
 
 def _run_request(
-    config_file: Path, strategy: str | None, method: Callable[..., Any], arguments: tuple[Any, ...]
+    config_file: Path,
+    namespace_path: str | None,
+    strategy: str | None,
+    method: Callable[..., Any],
+    arguments: tuple[Any, ...],
 ) -> tuple[int, Any, float]:
     """Return the status, the reply or the error's text, and the CPU time."""
     started_at_seconds = time.process_time()
     try:
-        with _apply_strategy(strategy), Client.from_config(config_file) as client:
+        with (
+            enter_namespace(namespace_path) if namespace_path else nullcontext(),
+            _apply_strategy(strategy),
+            Client.from_config(config_file) as client,
+        ):
             status, reply = HTTPStatus.OK, method(client, *arguments)
     except PeermeanError as error:
         status, reply = ERROR_STATUSES[type(error)], str(error)

@@ -4,8 +4,10 @@ import argparse
 import copy
 import json
 import os
+import re
 from pathlib import Path
 
+from benchmarks.burst.uplinks import has_link_conditions
 from benchmarks.burst.workload import WORKLOADS
 
 STRATEGIES = "silent,out-of-range,max-input,drift,equivocate,withhold,slow,false-load"
@@ -27,7 +29,10 @@ def parse_options(description: str) -> argparse.Namespace:
     add("--honest-runs", type=int, default=0, help="runs before the cheaters start to cheat")
     add("--cheater-share", type=float, default=0.02)
     add("--strategies", default=STRATEGIES)
-    add("--hosts", type=lambda text: tuple(text.split(",")), default=("127.0.0.1",))
+    add("--outbound-only-share", type=float, default=0, help="of the nodes; these accept no connections")
+    add("--congestion-control", default="cubic", help="TCP's default algorithm on the emulated links")
+    add("--external-links", action="store_true", help="emulate nothing: the network has the runs' links")
+    add("--hosts", type=parse_hosts, default=("127.0.0.1",), help="such as 10.0.0.1,10.0.0.2 or 'h[0-255]'")
     add("--host-index", type=int, default=0)
     add("--first-port", type=int, help="required with several hosts; the port below it is the rendezvous")
     add("--seed", type=int, default=1)
@@ -35,6 +40,26 @@ def parse_options(description: str) -> argparse.Namespace:
     add("--directory", type=Path, help="parent of the nodes' temporary directory")
     add("--failure-directory", type=Path, default=Path("build"), help="for the inputs of failed checks")
     return parser.parse_args()
+
+
+def parse_hosts(text: str) -> tuple[str, ...]:
+    hosts = []
+    for item in text.split(","):
+        if match := re.fullmatch(r"(.*)\[(\d+)-(\d+)\](.*)", item):
+            hosts += [f"{match[1]}{number}{match[4]}" for number in range(int(match[2]), int(match[3]) + 1)]
+        else:
+            hosts.append(item)
+    return tuple(hosts)
+
+
+def needs_emulation(options: argparse.Namespace) -> bool:
+    if options.external_links or not any(map(has_link_conditions, list_runs(options))):
+        return False
+    if len(options.hosts) > 1:
+        raise SystemExit(
+            "links are emulated on one host only: shape the hosts' network, and add --external-links"
+        )
+    return True
 
 
 def list_runs(options: argparse.Namespace) -> list[argparse.Namespace]:
@@ -54,6 +79,14 @@ def parse_run(text: str, defaults: argparse.Namespace) -> argparse.Namespace:
     return options
 
 
+def _parse_range(text: str) -> tuple[float, float]:
+    """Accept `60` and `20-160`."""
+    low, _, high = text.partition("-")
+    if not 0 <= float(low) <= float(high or low):
+        raise ValueError(text)
+    return float(low), float(high or low)
+
+
 def _create_run_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(add_help=False)
     add = parser.add_argument_group("all runs, or one entry of --runs").add_argument
@@ -61,7 +94,11 @@ def _create_run_parser() -> argparse.ArgumentParser:
     add("--lanes", type=int, default=2000)
     add("--dense", action="store_true", help="every member has every lane")
     add("--session-fields", type=json.loads, default={}, help="JSON added to each session")
-    add("--concurrent-submissions", type=int, default=400, help="of the full members, per host")
+    add(
+        "--concurrent-submissions",
+        type=int,
+        help="of the full members, per host; default: 400, or all with an uplink limit",
+    )
     add("--lead", type=float, default=7.0, help="seconds of the deadline rush before each close")
     add("--rush-rate", type=float, default=0.05, help="its requests per second, per node of the cluster")
     add("--settle", type=float, default=7.0, help="seconds after the results, for histories and archiving")
@@ -73,7 +110,11 @@ def _create_run_parser() -> argparse.ArgumentParser:
         help="with a rate: from a session's submissions to its close",
     )
     add("--spread", type=float, default=0, help="seconds over which the closes are spread")
-    add("--round-trip-ms", type=float, default=0, help="delays every frame, but no handshake, by half of it")
+    add("--uplink-mbit", type=float, default=0, help="of each member; default: no limit")
+    add("--round-trip-ms", type=_parse_range, default=(0, 0), help="such as 60, or 20-160")
+    add("--slow-share", type=float, default=0, help="of the members; these have --slow-uplink-mbit")
+    add("--slow-uplink-mbit", type=_parse_range, default=(2, 5), help="default: 2-5")
+    add("--router-queue-ms", type=float, default=250, help="a packet that would wait longer is dropped")
     add("--paused-share", type=float, default=0.05)
     add("--pause-from", choices=("announcement", "rush"), default="announcement")
     add(

@@ -1,11 +1,13 @@
 """The figures of one run, combined over the hosts."""
 
+import os
 from collections import Counter
 from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 
+from benchmarks.burst.phases import build_link_classes, build_megabytes, build_phases, format_phases
 from benchmarks.burst.timeline import PERCENTILES, build_timeline, build_traffic
 
 NODE_FIGURES = (
@@ -50,6 +52,7 @@ def build_report(host_figures: list[dict[str, Any]], node_count: int) -> dict[st
 
     latency_seconds = _summarize_latencies(np.concatenate(latencies).tolist())
     submission_seconds = host_figures[0]["submission_seconds"]
+    rejections = sum((Counter(figures["rejections"]) for figures in host_figures), Counter())
     return {
         "nodes": node_count,
         "sessions": len(sessions),
@@ -62,7 +65,8 @@ def build_report(host_figures: list[dict[str, Any]], node_count: int) -> dict[st
         "refused_sessions": len(refusals),
         "live_counted_share": round(add_sessions("counted_live_count") / add_sessions("live_count"), 5),
         "submitters_counted_share": round(add_sessions("counted_count") / add_sessions("submitter_count"), 5),
-        "rejected_submissions": sum((Counter(figures["rejections"]) for figures in host_figures), Counter()),
+        "rejected_submissions": rejections,
+        "running_503_count": sum(count for key, count in rejections.items() if key.startswith("503 running")),
         "live_exclusions": Counter(
             reason for parts in sessions for part in parts for reason in part["live_exclusions"]
         ),
@@ -97,6 +101,11 @@ def build_report(host_figures: list[dict[str, Any]], node_count: int) -> dict[st
         "busiest_node": {name: _describe_busiest(list_rows("nodes"), name) for name in NODE_FIGURES},
         "roles": _describe_roles(list_rows("nodes")),
         "light": _describe_light_members([figures["light"] for figures in host_figures]),
+        "phases": build_phases(list_rows("nodes")),
+        "link_classes": build_link_classes(list_rows("nodes")),
+        "megabytes": build_megabytes(list_rows("nodes")),
+        "routers": host_figures[0]["routers"],
+        "load_average": round(os.getloadavg()[0], 1),
         "timeline": build_timeline(list_rows("phases")),
         "traffic": build_traffic(list_rows("traffic"), len(list_rows("nodes")) * len(sessions)),
         "counters": {name: round(total / pair_count, 3) for name, total in sorted(counters.items()) if total},
@@ -122,6 +131,10 @@ def format_report(report: dict[str, Any]) -> str:
         ),
         *(f"Median (max) of each {role}: {text}" for role, text in _format_roles(report["roles"])),
         f"Light members: {report['light']}",
+        "503s of running nodes: {running_503_count}. Routers: {routers}. Load: {load_average}".format_map(
+            report
+        ),
+        *format_phases(report),
         f"Times are the percentiles {PERCENTILES}, in seconds from the first close.",
     ]
     if report["sessions"] > GROUP_SIZE:

@@ -6,6 +6,7 @@ import hashlib
 import itertools
 import math
 import random
+import sys
 import time
 from collections import Counter
 from typing import Any
@@ -17,10 +18,12 @@ from benchmarks.burst.api import NodeRequests, read_cpu_seconds
 from benchmarks.burst.checks import ResultCheck, ResultChecker, compute_outcome_digest
 from benchmarks.burst.faults import choose_failed_nodes, plan_failures, prepare_coordinator_failure
 from benchmarks.burst.pauses import Pause, apply_pauses, find_paused_nodes, plan_pauses
+from benchmarks.burst.phases import NodePhases, compute_windows
 from benchmarks.burst.submissions import RushRequest, Submissions, plan_light_rush, plan_rush
 from benchmarks.burst.timeline import merge_traces
-from benchmarks.burst.tracing import TraceSettings, collect_traces
+from benchmarks.burst.tracing import Trace, TraceSettings, collect_traces
 from benchmarks.burst.turnover import Turnover
+from benchmarks.burst.uplinks import RunUplinks
 from benchmarks.burst.workload import BenchmarkSession
 from benchmarks.rendezvous import Rendezvous
 from peermean.cluster.plan import ClusterPlan
@@ -32,6 +35,8 @@ ANNOUNCEMENT_LEAD_SECONDS = 2.0
 CONCURRENT_DOWNLOADS = 8
 RENDERED_RESULTS_PER_NODE = 40
 """In a longer run, each host's nodes take turns in rendering the results. Every outcome is still compared."""
+MAX_CONCURRENT_SUBMISSIONS = 400
+"""The default per host on a fast network, where its processors are the limit."""
 MIN_RESOLUTION_SECONDS = 0.05
 MAX_INTERVAL_COUNT = 200
 LAST_APPROVAL_LEAD_SECONDS = 1.0
@@ -47,6 +52,7 @@ class Run:
         requests: NodeRequests,
         rendezvous: Rendezvous,
         sessions: list[BenchmarkSession],
+        uplinks: RunUplinks,
     ) -> None:
         self._options = options
         self._plan = plan
@@ -60,7 +66,12 @@ class Run:
         self._pauses: list[Pause] = []
         self._statuses: dict[tuple[int, int], dict[str, Any]] = {}
         self._memory_samples: list[float] = []
-        self._submissions = Submissions(requests, options.concurrent_submissions)
+        self._uplinks = uplinks
+        self._first_submitted_at = 0.0
+        default_count = sys.maxsize if options.uplink_mbit else MAX_CONCURRENT_SUBMISSIONS
+        self._submissions = Submissions(requests, options.concurrent_submissions or default_count)
+        honest_indexes = [index for index in range(plan.node_count) if index not in strategies]
+        self._checking_hosts = sorted({index % len(plan.hosts) for index in honest_indexes})
         self._light = requests.light
         self._turnover = Turnover(options, plan, requests.light, rendezvous)
         self._light_members = {
@@ -79,10 +90,10 @@ class Run:
         options, requests, session_count = self._options, self._requests, len(self._sessions)
         duration_seconds = session_count / options.rate if options.rate else options.spread
         resolution_seconds = max(duration_seconds / MAX_INTERVAL_COUNT, MIN_RESOLUTION_SECONDS)
+        if not options.rate:
+            self._submissions.render_first_files(self._sessions, self._list_submitters())
         await self._rendezvous.gather()
-        await collect_traces(
-            self._honest_nodes, TraceSettings(resolution_seconds, options.round_trip_ms / 2000)
-        )
+        await collect_traces(self._honest_nodes, TraceSettings(resolution_seconds, 2 * resolution_seconds))
         counters_before = await requests.read_counters()
         cpu_before = read_cpu_seconds(requests.nodes)
         self._light.cpu_seconds = []
@@ -108,6 +119,8 @@ class Run:
             "result_seconds": self._light_result_seconds,
             "amendment_seconds": self._turnover.durations_seconds,
         }
+        figures["routers"] = self._uplinks.describe_routers()
+        phases = await self._describe_phases(traces, resolution_seconds)
         figures["nodes"] = [
             {
                 "index": index,
@@ -119,6 +132,7 @@ class Run:
                 "links": len(trace.peers),
                 "cpu_seconds": cpu_seconds[index],
             }
+            | phases[index]
             for index, trace in traces.items()
         ]
         return figures | {
@@ -137,6 +151,30 @@ class Run:
             ),
         }
 
+    async def _describe_phases(
+        self, traces: dict[int, Trace], resolution_seconds: float
+    ) -> dict[int, dict[str, Any]]:
+        acknowledged_at, records = self._submissions.find_last_acknowledgements(), {}
+        for index, trace in traces.items():
+            statuses = (self._statuses[index, number] for number in range(len(self._sessions)))
+            finished_at = trace.finished_at | {"results": max(status["finished_at"] for status in statuses)}
+            if index in acknowledged_at:
+                finished_at["acknowledgements"] = acknowledged_at[index]
+            records[index] = NodePhases(
+                index, trace, finished_at, self._pauses, self._first_submitted_at, self._sessions[0].closed_at
+            )
+        windows = await self._rendezvous.reduce(
+            [item.finish_seconds for item in records.values()], compute_windows
+        )
+        return {
+            index: self._uplinks.describe_link(index, self._plan.roster)
+            | {
+                "phases": record.describe_phases(windows, self._uplinks),
+                "bytes": record.count_bytes(resolution_seconds),
+            }
+            for index, record in records.items()
+        }
+
     async def _run_sessions(self, duration_seconds: float) -> dict[str, Any]:
         """Apply the faults until every node that has not been paused has every result."""
         options, sessions = self._options, self._sessions
@@ -145,7 +183,8 @@ class Run:
         candidates = sorted({*members} - {*range(self._plan.organizer_count), *failed_nodes})
         rush = [] if options.rate else plan_rush(options, members, sessions[0].session_id)
         rush += plan_light_rush(options, self._light.list_honest_members(), sessions[0].session_id)
-        background, depths = [asyncio.create_task(self._sample_memory())], Counter[int]()
+        background = [*map(asyncio.create_task, (self._sample_memory(), self._uplinks.sample_uplinks()))]
+        depths = Counter[int]()
 
         def start_pauses(pauses: list[Pause]) -> None:
             self._pauses += pauses
@@ -200,12 +239,12 @@ class Run:
             for pause in self._pauses
             if pause.start < stopped_at
         ]
+        self._first_submitted_at = started_at
         return figures | {"submission_seconds": submitted_at - started_at}
 
     async def _synchronize_hosts(self) -> float:
         """Wait for all hosts, and return the Unix time of host 0."""
-        await self._rendezvous.gather()
-        return float((await self._rendezvous.gather(time.time()))[0])
+        return float(await self._rendezvous.reduce(None, lambda _: time.time()))
 
     async def _announce(self, session: BenchmarkSession) -> None:
         if session.organizer in self._requests.nodes:
@@ -296,7 +335,7 @@ class Run:
         cpu_before, host_cpu_before = read_cpu_seconds(self._requests.nodes), _read_host_cpu_seconds()
         await asyncio.sleep(self._sessions[-1].closed_at - time.time())
         await self._wait_for_live_nodes()
-        await self._rendezvous.gather()
+        await self._rendezvous.gather(share=False)
         return {
             "cpu_seconds_after_close": (read_cpu_seconds(self._requests.nodes) - cpu_before).total(),
             "host_cpu_seconds_after_close": _read_host_cpu_seconds() - host_cpu_before,
@@ -382,7 +421,7 @@ class Run:
             result = msgspec.json.decode(body, type=SessionResult)
             counted.update(map(self._plan.get_any_index, result.counted))
             exclusions = result.excluded
-            if number % len(self._plan.hosts) == self._options.host_index:
+            if self._checking_hosts[number % len(self._checking_hosts)] == self._options.host_index:
                 path = f"/v1/roster?version={statuses[done_nodes[0]]['roster_version']}"
                 roster_file = await self._requests.request_bytes(done_nodes[0], "GET", path)
                 failures += await self._compare_light_result(result)

@@ -78,15 +78,25 @@ class Submissions:
         self.rejections: list[Rejection] = []
         """A request is repeated after each 503."""
         self._requests = requests
+        self._first_bodies: dict[tuple[int, int], bytes] = {}
         self._max_concurrent_count = max_concurrent_count
         self._locks: defaultdict[tuple[int, str], asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    def render_first_files(self, sessions: list[BenchmarkSession], members: list[int]) -> None:
+        """Call it before the run, so that the measured time has none of this work."""
+        self._first_bodies = {
+            (member, id(session)): session.market.get_csv(member)
+            for session in sessions
+            for member in members
+        }
 
     async def submit_file(self, session: BenchmarkSession, member: int, is_rush: bool = False) -> None:
         """Send the member's next revision, after its previous one has been answered."""
         async with self._locks[member, session.session_id]:
             revision = session.request_counts[member]
             session.request_counts[member] += 1
-            body, sent_at = revise_market(session.market, revision).get_csv(member), time.time()
+            body = self._first_bodies.pop((member, id(session)), None)
+            body, sent_at = body or revise_market(session.market, revision).get_csv(member), time.time()
             while (status := await self._put_input(session, member, body)) == 503:
                 session.revisions[member].add(revision)  # A pending request may count.
                 await asyncio.sleep(RETRY_SECONDS)
@@ -103,7 +113,7 @@ class Submissions:
         tasks: asyncio.TaskGroup,
     ) -> None:
         """Give each member all its `files` at once. Wait for neither paused members nor `cheaters`."""
-        slots = asyncio.Semaphore(max(self._max_concurrent_count // max(1, *map(len, files.values())), 1))
+        slots = asyncio.Semaphore(max(self._max_concurrent_count // max([1, *map(len, files.values())]), 1))
 
         async def submit_files(member: int) -> None:
             async with slots:
@@ -142,6 +152,10 @@ class Submissions:
             and item.member in members
             and item.member not in find_paused_nodes(pauses, item.sent_at, item.received_at)
         ]
+
+    def find_last_acknowledgements(self) -> dict[int, float]:
+        """Return the Unix time of each member's last one, without the rush."""
+        return {item.member: item.received_at for item in self.acknowledgements if not item.is_rush}
 
     def count_rejections(self, honest_members: Collection[int], pauses: list[Pause]) -> Counter[str]:
         """Count by status and by the node's condition. Only those of running nodes have their message."""

@@ -33,7 +33,7 @@ def merge_traces(
             if not find_paused_nodes(own_pauses, started_at[instance], unix_seconds)
         ]
     rows = [
-        (name, interval * resolution_seconds - closed_at, *totals.tolist())
+        (name, (interval + 0.5) * resolution_seconds - closed_at, *totals.tolist())
         for (name, interval), totals in traffic.items()
     ]
     return {"phases": phases, "traffic": rows}

@@ -1,4 +1,4 @@
-"""Records when each honest node enters a phase, and what it sends.
+"""Records when each honest node enters a phase, what it sends, and what it spends its time on.
 
 The launcher loads `TracingEngine`. On `DUMP_SIGNAL`, a node writes its trace to the trace directory, reads
 the settings from there, and starts a new trace.
@@ -24,6 +24,7 @@ from peermean.protocol.core.step import Message
 
 DUMP_SIGNAL = signal.SIGUSR2
 DUMP_TIMEOUT_SECONDS = 60.0
+_STAGE_PHASES = {"FROZEN": "freeze", "SUMMING": "manifest", "SUMMED": "totals"}
 _DIRECTORY_VARIABLE = "PEERMEAN_TRACE_DIRECTORY"
 _BASE_ENGINE_VARIABLE = "PEERMEAN_TRACED_ENGINE"
 _SETTINGS_FILE_NAME = "settings"
@@ -33,7 +34,8 @@ _SLOW_COORDINATOR_FILE_NAME = "slow-coordinator"
 
 class TraceSettings(msgspec.Struct):
     resolution_seconds: float = 1.0
-    delay_seconds: float = 0.0
+    sample_seconds: float = 0.0
+    """With 0, the node takes no samples and has no timer."""
 
 
 class Trace(msgspec.Struct):
@@ -42,6 +44,10 @@ class Trace(msgspec.Struct):
     traffic: dict[tuple[str, int], list[int]] = {}
     """Frames and bytes, by message type and Unix time in units of `resolution_seconds`."""
     peers: set[int] = set()
+    finished_at: dict[str, float] = {}
+    """The Unix time at which the node's last session finished each phase of phases.py."""
+    samples: list[tuple[float, float, float, float, int]] = []
+    """The Unix time; the total seconds on a core, queued for one, and in commits; and the frame bytes."""
 
 
 def enable_tracing(directory: Path) -> None:
@@ -92,23 +98,54 @@ class _Tracer:
         self.trace = Trace()
         self.decode_frame: Callable[[bytes], object] = decode_frame
         self._settings = TraceSettings()
+        self._commit_seconds = 0.0
+        self._frame_bytes = 0
+        self._plaintext_name = ""
+        """The type of the frame that is being encrypted."""
+        self._certified_shards: set[tuple[bytes, int]] = set()
+
+    def time_commits(self, database: Any) -> None:
+        def commit_and_time() -> None:
+            started_at = time.monotonic()
+            try:
+                type(database).commit(database)
+            finally:
+                self._commit_seconds += time.monotonic() - started_at
+
+        database.commit = commit_and_time
+
+    def name_encrypted_frames(self, channel: Any) -> None:
+        def send_named_frame(peer: int, frame: Any) -> None:
+            role = getattr(frame, "role", None)
+            self._plaintext_name = type(frame).__name__ + ("" if role is None else f"/{role.name.lower()}")
+            type(channel).send_encrypted(channel, peer, frame)
+
+        channel.send_encrypted = send_named_frame
+
+    def wrap_certificate_handler(self, handle_certificate: Callable[[Any], None]) -> Callable[[Any], None]:
+        def handle_traced_certificate(certificate: Any) -> None:
+            keys = {(session_id, certificate.shard_index) for session_id in certificate.snapshots}
+            if not keys <= self._certified_shards:
+                self._certified_shards |= keys
+                self.finish_phase("snapshot certificates")
+            handle_certificate(certificate)
+
+        return handle_traced_certificate
+
+    def finish_phase(self, phase: str) -> None:
+        self.trace.finished_at[phase] = time.time()
 
     def wrap_sender(self, send_frame: Callable[[int, bytes], None]) -> Callable[[int, bytes], None]:
-        loop = asyncio.get_running_loop()
-
         def send_traced_frame(peer: int, data: bytes) -> None:
-            key = (
-                get_type_name(self.decode_frame(data)),
-                round(time.time() / self._settings.resolution_seconds),
-            )
+            name = get_type_name(self.decode_frame(data))
+            name = self._plaintext_name or name if name == "Encrypted" else name
+            key = name, int(time.time() / self._settings.resolution_seconds)
             totals = self.trace.traffic.setdefault(key, [0, 0])
             totals[0] += 1
             totals[1] += len(data)
             self.trace.peers.add(peer)
-            if self._settings.delay_seconds:
-                loop.call_later(self._settings.delay_seconds, send_frame, peer, data)
-            else:
-                send_frame(peer, data)
+            self._frame_bytes += len(data)
+            send_frame(peer, data)
 
         return send_traced_frame
 
@@ -119,7 +156,18 @@ class _Tracer:
         partial_file = directory / f"{name}.partial"
         partial_file.write_bytes(msgspec.msgpack.encode(self.trace))
         partial_file.rename(directory / name)
-        self.trace = Trace()
+        self.trace, self._certified_shards = Trace(), set()
+        if self._settings.sample_seconds:
+            self._take_sample(self.trace)
+
+    def _take_sample(self, trace: Trace) -> None:
+        if trace is self.trace:
+            with open("/proc/self/schedstat", "rb", buffering=0) as file:
+                queued_seconds = int(file.read(100).split()[1]) / 1e9
+            trace.samples.append(
+                (time.time(), time.process_time(), queued_seconds, self._commit_seconds, self._frame_bytes)
+            )
+            asyncio.get_running_loop().call_later(self._settings.sample_seconds, self._take_sample, trace)
 
 
 def get_type_name(frame: object) -> str:
@@ -147,6 +195,11 @@ class TracingEngine(_base_engine):
         asyncio.get_running_loop().add_signal_handler(DUMP_SIGNAL, _tracer.dump_trace, identity.name)
         super().__init__(roster, identity, host, *arguments, **keywords)
         _tracer.decode_frame = self.decode_frame
+        _tracer.time_commits(host._store._database)
+        pipeline = self.chain.pipeline
+        _tracer.name_encrypted_frames(pipeline.entry.context.channel)
+        pipeline.handle_certificate = _tracer.wrap_certificate_handler(pipeline.handle_certificate)
+        pipeline.entry.lane_masks.listeners.append(lambda *_: _tracer.finish_phase("lane masks"))
         self.chain.sessions.stage_listeners += _record_stage, self._slow_down_if_requested
         if self.services.own_index in roster.organizers:
             self.chain.decision_listeners.append(self._write_next_coordinator)
@@ -168,3 +221,5 @@ def _record_stage(stage: Enum) -> None:
     """Sessions have no common instance, so the timeline pools them."""
     if stage.name != "OPEN":
         _tracer.trace.phases.append(("each session", stage.name.lower(), time.time()))
+    if stage.name in _STAGE_PHASES:
+        _tracer.finish_phase(_STAGE_PHASES[stage.name])

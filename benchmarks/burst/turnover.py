@@ -108,6 +108,8 @@ class Turnover:
                 proposal = await requests.request_json(index, "GET", f"{path}?wait=30")
             return index, proposal["roster_version"]
 
+        if not approvers:
+            return
         await asyncio.sleep(approved_at - time.time())
         tasks = [asyncio.create_task(approve_and_wait(index)) for index in approvers]
         self._approvals += tasks

@@ -10,13 +10,15 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.burst.checks import compute_outcome_digest
-from benchmarks.burst.options import parse_run
+from benchmarks.burst.options import parse_hosts, parse_run
+from benchmarks.burst.phases import PHASES
 from benchmarks.burst.workload import Workload
 from peermean.cluster.plan import allocate_ports, create_plan
 from peermean.protocol.core.frames import encode
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
+from tests.benchmarks.support import requires_link_emulation
 
 
 def test_realistic_burst_has_new_lanes_rises_new_topics_and_prices():
@@ -93,6 +95,59 @@ def test_light_members_of_two_hosts_submit_cheat_join_and_leave(tmp_path):
     assert second["light"]["request_count"] >= 16
     assert first["submitters_counted_share"] == second["submitters_counted_share"] == 1
     assert second["roles"]["organizer"]["cpu_seconds"]["max"] > 0
+
+
+@requires_link_emulation
+def test_fast_and_slow_runs_share_a_cluster_with_an_uplink_per_member(tmp_path):
+    options = [
+        *["--nodes=12", "--light-members=2", "--light-workers=2", "--outbound-only-share=0.25"],
+        *["--lanes=100", "--lead=1", "--paused-share=0", "--cheater-share=0", "--rush-rate=0", "--settle=0"],
+        *["--idle-seconds=0", f"--directory={tmp_path}"],
+        "--runs=1,1:uplink-mbit=8:round-trip-ms=80-120:slow-share=0.1:slow-uplink-mbit=2",
+    ]
+    command = [sys.executable, "-m", "benchmarks.burst", *options]
+    output = subprocess.run(command, cwd=Path(__file__).parents[2], stdout=subprocess.PIPE, check=True).stdout
+    _, fast, slow = map(json.loads, output.splitlines())
+    assert tuple(slow["phases"]) == PHASES
+    assert fast["phases"]["acknowledgements"]["shares"]["sending"] == 0
+    assert slow["phases"]["acknowledgements"]["shares"]["sending"] > 0
+    assert slow["phases"]["results"]["seconds"][0] > 3 * 0.08
+    assert slow["light"]["acknowledgement_seconds"]["p50"] > 4 * 0.08
+    assert {"regular", "outbound-only"} < slow["link_classes"].keys()
+    assert slow["megabytes"]["Share/input"]["median"][0] > 0
+    assert slow["routers"]["megabytes"] >= 0.9 * 12 * slow["megabytes_sent"] - 0.5
+
+
+def test_each_host_has_one_node_and_some_have_no_honest_one(tmp_path):
+    options = [
+        *["--nodes=10", "--hosts=127.0.0.[1-10]", f"--first-port={allocate_ports(3) + 1}", "--runs=2"],
+        *["--cheater-share=0.1", "--strategies=silent", "--lanes=50", "--lead=1", "--paused-share=0"],
+        *[
+            "--settle=0",
+            "--idle-seconds=0.1",
+            "--external-links",
+            "--uplink-mbit=1000",
+            f"--directory={tmp_path}",
+        ],
+    ]
+    hosts = [
+        subprocess.Popen(
+            [sys.executable, "-m", "benchmarks.burst", *options, f"--host-index={host_index}"],
+            cwd=Path(__file__).parents[2],
+            stdout=subprocess.PIPE,
+        )
+        for host_index in range(10)
+    ]
+    outputs = [host.communicate()[0] for host in hosts]
+    assert [host.returncode for host in hosts] == [0] * 10
+    _, report, _ = map(json.loads, outputs[0].splitlines())
+    assert report["phases"]["results"]["node_count"] == 9
+    assert report["phases"]["acknowledgements"]["shares"]["sending"] > 0
+    assert report["passes_per_session"] == 1
+
+
+def test_host_ranges_are_expanded():
+    assert parse_hosts("a,h[9-11].example") == ("a", "h9.example", "h10.example", "h11.example")
 
 
 def test_outcome_digest_covers_the_totals_but_not_the_certificate():

@@ -1,0 +1,1 @@
+"""Office links on one Linux machine, for benchmarks and tests (docs/performance.md)."""
