@@ -238,3 +238,18 @@ def test_members_that_have_become_outbound_only_use_the_tunnel_of_an_earlier_ver
     send_frame(simulation, Note(b"withdrawal"), *ends)
     simulation.run_for(10)
     assert get_recorder(simulation, 1).notes == [(0, b"withdrawal")]
+
+
+@pytest.mark.parametrize("other_upload_count", [0, 14])
+def test_frame_is_sent_once_beside_other_uploads(other_upload_count):
+    resources = Resources(uplink_bits_per_second=20e6, outbound_only_share=0.25)
+    simulation = Simulation(20, 0, cheaters=dict.fromkeys(range(20), RecordingEngine), resources=resources)
+    send_frame(simulation, Note(b"opens the stream"))
+    simulation.run_for(1)
+    note = Note(bytes(2**20))
+    for destination in range(other_upload_count):
+        send_frame(simulation, note, destination=destination)
+    earlier_bytes = simulation.nodes[SOURCE].sent_bytes
+    send_frame(simulation, note)
+    simulation.run_until(lambda: len(get_recorder(simulation).notes) == 2)
+    assert simulation.nodes[SOURCE].sent_bytes - earlier_bytes < 1.5 * len(note.data)

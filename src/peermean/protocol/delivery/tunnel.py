@@ -2,8 +2,12 @@
 
 It gives the guarantees of a direct link: frames are authentic, arrive once and in order, and a possible loss
 is reported. So no component needs to know of it. Segments are encrypted under the pairwise key of the two
-ends, and a relay can only drop, delay or repeat them. After a timeout, the next relay gets them again. As on
-a link, those are the ends' newest keys, so a replaced one opens no tunnel.
+ends, and a relay can only drop, delay or repeat them. As on a link, those are the ends' newest keys, so a
+replaced one opens no tunnel.
+
+A member's tunnels share one small window per relay, the oldest frame first. So a busy relay slows its senders
+by the time that their acknowledgements take, and holds little for each. A timeout only sends empty segments
+through other relays. The data follows once one of those is answered first (journal/uplinks.md).
 
 Each direction is a numbered *stream* to one process of the receiver. The sender learns that process's
 `incarnation` and latest stream from the answer to a fresh nonce, and opens a higher stream. Recorded segments
@@ -17,12 +21,12 @@ segment also opens the reverse stream, and each segment acknowledges the other d
 resends only after a message that shows a gap, which every repeated request of the light member does.
 """
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property, partial
-from itertools import islice
+from itertools import cycle, islice
 from typing import Annotated
 
 import msgspec
@@ -36,12 +40,7 @@ from peermean.membership.newest_records import find_newest_record
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.core.host import Host
-from peermean.protocol.core.timeouts import (
-    DOWN_ROUND_TRIPS,
-    IDLE_ROUND_SECONDS,
-    MIN_ROUND_TRIP_SECONDS,
-    MIN_UPLINK_BYTES_PER_SECOND,
-)
+from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, IDLE_ROUND_SECONDS, MIN_ROUND_TRIP_SECONDS
 from peermean.protocol.delivery.fragments import MAX_ASSEMBLED_BYTES, split_frame
 from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.liveness.clock import Clock
@@ -50,9 +49,17 @@ from peermean.recent_usage import RecentUsage
 MAX_SEGMENT_BYTES = 2**17
 SEGMENT_OVERHEAD_BYTES = 2**9
 """It exceeds a segment's headers. The window, the queue and the quotas charge it for each segment."""
-WINDOW_BYTES = 2**20
-MAX_QUEUED_BYTES = MAX_ASSEMBLED_BYTES + WINDOW_BYTES
+WINDOW_BYTES = 2 * MAX_SEGMENT_BYTES
+"""In flight per tunnel, and per relay. Through 8 gateways and 200 ms, that allows 80 Mbit/s."""
+MIN_BULK_BYTES = 2**12
+"""A shorter segment does not wait for its relay's window."""
+MAX_QUEUED_BYTES = MAX_ASSEMBLED_BYTES + 2**20
 QUEUE_TIMEOUT_SECONDS = 30.0
+DELIVERY_SAMPLE_COUNT = 15
+DELIVERY_TIMEOUT_FACTOR = 3
+"""Times the median of the latest bulk segments' times until their acknowledgement."""
+RELAY_SUSPICION_SECONDS = 5.0
+"""No tunnel moves to a gateway that another has left after a timeout this recently."""
 MAX_TIMEOUT_FACTOR = 8
 SOURCE_BYTES_PER_SECOND = 2 * 2**20
 DESTINATION_BYTES_PER_SECOND = 4 * SOURCE_BYTES_PER_SECOND
@@ -114,13 +121,21 @@ class _Sender:
     queue: deque[bytes] = field(default_factory=deque)
     queued_bytes: int = 0
     send_times: deque[float] = field(default_factory=deque)
-    """When the segments at the front of `queue`, which are in flight, start to leave the uplink."""
+    """Of the segments at the front of `queue`, which are in flight through the current relay."""
     window_bytes: int = 0
+    probe_count: int = 0
+    """The timeouts since the latest progress or change of the relay."""
     attempted_at_seconds: float = 0.0
+    """When the latest empty segments were sent."""
     progressed_at_seconds: float = 0.0
     timeout_factor: int = 1
     resend_budget: int = 0
     """To a light member: the timeouts that may pass before it must show again that its process runs."""
+
+    @property
+    def can_send(self) -> bool:
+        has_room = len(self.send_times) < len(self.queue) and self.window_bytes < WINDOW_BYTES
+        return has_room and not self.probe_count
 
 
 @dataclass(slots=True)
@@ -146,6 +161,8 @@ class Tunnel:
         self.on_light_frame: Callable[[int, bytes], None] = lambda peer, data: None
         self.on_light_loss: Callable[[int], None] = lambda peer: None
         """These two replace `on_frame` and `on_loss` for a light peer."""
+        self.on_progress: Callable[[int], None] = lambda peer: None
+        """Called when `peer` acknowledges a further segment."""
         self._lineage = lineage or Lineage(identity, lambda _: None, [roster])
         self._keys: dict[int, bytes] = {}
         self._has_address: dict[int, bool] = {}
@@ -162,6 +179,11 @@ class Tunnel:
         self._senders: dict[int, _Sender] = {}
         self._timed_senders: dict[int, _Sender] = {}
         """Those that resend after a timeout: all to full members, and others with a `resend_budget`."""
+        self._waiting_senders: dict[int, _Sender] = {}
+        """Those with a bulk segment that has not fit its relay's window, the oldest first."""
+        self._delivery_times = deque([MIN_ROUND_TRIP_SECONDS], DELIVERY_SAMPLE_COUNT)
+        self._suspected_until: defaultdict[int, float] = defaultdict(float)
+        """By relay."""
         self._swept_at_seconds = 0.0
         self._receivers: defaultdict[int, _Receiver] = defaultdict(_Receiver)
         self._delayed_acknowledgements: dict[int, tuple[int, float]] = {}
@@ -181,6 +203,11 @@ class Tunnel:
         return any(
             item.queue and item.timeout_factor < MAX_TIMEOUT_FACTOR for item in self._timed_senders.values()
         )
+
+    @property
+    def queued_bytes(self) -> int:
+        """The unacknowledged bytes of all tunnels to full members."""
+        return sum(item.queued_bytes for item in self._timed_senders.values())
 
     @cached_property
     def _incarnation(self) -> bytes:
@@ -210,8 +237,11 @@ class Tunnel:
             sender.progressed_at_seconds = self._clock.get_seconds()
             if not self._roster.is_light(peer):
                 self._start_timer(peer, sender)
-        if was_idle or sender.stream_number:
+        if sender.stream_number:
             self._send_segments(peer, sender)
+        elif was_idle:
+            has_known_relay = sender.relays[0] == peer or sender.relays[0] in self._responsive_gateways
+            self._send_probes(peer, sender, 0, 1 if has_known_relay else FAULT_BOUND + 1)
 
     def receive_encoded_frame(self, peer: int, data: bytes) -> None:
         """Handle `data` from a link between a light member and its gateway. An invalid frame is dropped."""
@@ -235,25 +265,35 @@ class Tunnel:
         if now_seconds - self._swept_at_seconds > IDLE_ROUND_SECONDS:
             self._swept_at_seconds = now_seconds
             self._expire_senders(now_seconds)
-        # Later segments on a light member's other links share its uplink with earlier ones.
-        shared_bytes = sum(item.window_bytes for item in self._timed_senders.values()) * self._is_light
         for peer, sender in list(self._timed_senders.items()):
             if not sender.queue or (self._roster.is_light(peer) and not sender.resend_budget):
                 del self._timed_senders[peer]
-                continue
-            sent_at_seconds = sender.send_times[0] if sender.send_times else sender.attempted_at_seconds
-            upload_seconds = max(2 * sender.window_bytes, shared_bytes) / MIN_UPLINK_BYTES_PER_SECOND
-            timeout_seconds = DOWN_ROUND_TRIPS * self._clock.round_trip_seconds + upload_seconds
-            if self._is_light and sender.stream_number:
-                timeout_seconds += 2 * ACKNOWLEDGEMENT_DELAY_SECONDS
-            if now_seconds - sent_at_seconds > sender.timeout_factor * timeout_seconds:
+            elif self._is_overdue(sender, sender.timeout_factor, sender.attempted_at_seconds):
+                if sender.stream_number and not sender.probe_count:
+                    sender.nonce = self._host.generate_random_bytes(NONCE_SIZE)
+                self._send_probes(peer, sender, 1 + sender.probe_count * (FAULT_BOUND + 1), FAULT_BOUND + 1)
+                sender.probe_count += 1
                 sender.timeout_factor = min(sender.timeout_factor + 1, MAX_TIMEOUT_FACTOR)
                 sender.resend_budget = max(sender.resend_budget - 1, 0)
-                sender.relays.rotate(-1)
-                self._resend_segments(peer, sender)
+        self._send_waiting_segments()
+
+    def _is_overdue(self, sender: _Sender, timeout_factor: int = 1, probed_at_seconds: float = 0.0) -> bool:
+        """Return whether `timeout_factor` timeouts have passed since the oldest segment and the probes."""
+        if sender.stream_number and not sender.send_times:
+            return False
+        timeout_seconds = DOWN_ROUND_TRIPS * self._clock.round_trip_seconds
+        if self._is_light and sender.stream_number:
+            timeout_seconds += 2 * ACKNOWLEDGEMENT_DELAY_SECONDS
+        if sender.window_bytes > MIN_BULK_BYTES:
+            median_seconds = sorted(self._delivery_times)[len(self._delivery_times) // 2]
+            timeout_seconds += DELIVERY_TIMEOUT_FACTOR * median_seconds
+        started_at_seconds = max(sender.send_times[0] if sender.send_times else 0.0, probed_at_seconds)
+        return self._clock.get_seconds() - started_at_seconds > timeout_factor * timeout_seconds
 
     def _expire_senders(self, now_seconds: float) -> None:
         for peer, sender in list(self._senders.items()):
+            if peer in self._waiting_senders and not sender.send_times:
+                sender.progressed_at_seconds = now_seconds
             if now_seconds - sender.progressed_at_seconds <= QUEUE_TIMEOUT_SECONDS:
                 continue
             if self._roster.is_light(peer):
@@ -263,6 +303,7 @@ class Tunnel:
             else:
                 continue
             self._timed_senders.pop(peer, None)
+            self._waiting_senders.pop(peer, None)
             self._report_loss(peer)
 
     def _start_timer(self, peer: int, sender: _Sender) -> None:
@@ -314,32 +355,64 @@ class Tunnel:
         relays.rotate(self._own_index)
         return _Sender(relays, self._host.generate_random_bytes(NONCE_SIZE))
 
-    def _send_segments(self, peer: int, sender: _Sender) -> None:
-        now_seconds = sender.attempted_at_seconds = self._clock.get_seconds()
-        create_segment = partial(_Segment, sender.nonce, sender.incarnation, sender.stream_number)
-        if not sender.stream_number:
-            has_known_relay = sender.relays[0] == peer or sender.relays[0] in self._responsive_gateways
-            relay_count = 1 if has_known_relay and sender.timeout_factor == 1 else FAULT_BOUND + 1
-            for relay in islice(sender.relays, relay_count):
-                self._send_message(relay, peer, create_segment(0, b"", self._create_acknowledgement(peer)))
-            return
-        backlog_seconds = 0.0
-        if self._is_light and len(sender.send_times) < len(sender.queue):  # All tunnels share its uplink.
-            backlog_bytes = sum(
-                item.window_bytes for item in self._timed_senders.values() if item is not sender
-            )
-            backlog_seconds = backlog_bytes / MIN_UPLINK_BYTES_PER_SECOND
-        while len(sender.send_times) < len(sender.queue) and sender.window_bytes < WINDOW_BYTES:
-            index = len(sender.send_times)
-            acknowledgement = self._create_acknowledgement(peer)
-            segment = create_segment(sender.acknowledged_count + index, sender.queue[index], acknowledgement)
-            self._send_message(sender.relays[0], peer, segment)
-            sender.send_times.append(now_seconds + backlog_seconds)
-            sender.window_bytes += _count_bytes(segment.data)
+    def _send_probes(self, peer: int, sender: _Sender, first_index: int, relay_count: int) -> None:
+        """Ask for an acknowledgement through `relay_count` relays. The segments belong to no stream."""
+        sender.attempted_at_seconds = self._clock.get_seconds()
+        for relay in dict.fromkeys(islice(cycle(sender.relays), first_index, first_index + relay_count)):
+            probe = _Segment(sender.nonce, b"", 0, 0, b"", self._create_acknowledgement(peer))
+            self._send_message(relay, peer, probe)
 
-    def _resend_segments(self, peer: int, sender: _Sender) -> None:
+    def _send_segments(self, peer: int, sender: _Sender) -> None:
+        """A light member's process may have ended, so the segments to it occupy no shared window."""
+        while sender.can_send:
+            if len(sender.queue[len(sender.send_times)]) > MIN_BULK_BYTES and not self._roster.is_light(peer):
+                self._waiting_senders[peer] = sender
+                break
+            self._send_next_segment(peer, sender)
+        self._send_waiting_segments()
+
+    def _send_waiting_segments(self) -> None:
+        """Overdue segments only make their relay the last choice, or absent peers could fill every window."""
+        if not self._waiting_senders:
+            return
+        relay_bytes: Counter[int] = Counter()
+        window_bytes: Counter[int] = Counter()
+        for peer, sender in self._timed_senders.items():
+            if sender.window_bytes and not self._roster.is_light(peer):
+                relay_bytes[sender.relays[0]] += sender.window_bytes
+                window_bytes[sender.relays[0]] += 0 if self._is_overdue(sender) else sender.window_bytes
+        now_seconds = self._clock.get_seconds()
+        gateways = sorted(
+            key for key in self._responsive_gateways if self._suspected_until[key] <= now_seconds
+        )
+        for peer, sender in list(self._waiting_senders.items()):
+            relay = sender.relays[0]
+            if gateways and not sender.send_times:
+                relay = peer if peer in gateways else min(gateways, key=relay_bytes.__getitem__)
+            while sender.can_send and window_bytes[relay] < WINDOW_BYTES:
+                _move_to_front(sender.relays, relay)
+                byte_count = self._send_next_segment(peer, sender)
+                relay_bytes[relay] += byte_count
+                window_bytes[relay] += byte_count
+            if len(sender.send_times) == len(sender.queue):
+                del self._waiting_senders[peer]
+
+    def _send_next_segment(self, peer: int, sender: _Sender) -> int:
+        """Return the bytes that the segment occupies in a window."""
+        index, acknowledgement = len(sender.send_times), self._create_acknowledgement(peer)
+        number, data = sender.acknowledged_count + index, sender.queue[index]
+        segment = _Segment(
+            sender.nonce, sender.incarnation, sender.stream_number, number, data, acknowledgement
+        )
+        self._send_message(sender.relays[0], peer, segment)
+        sender.send_times.append(self._clock.get_seconds())
+        sender.window_bytes += _count_bytes(data)
+        return _count_bytes(data)
+
+    def _resend_segments(self, relay: int, peer: int, sender: _Sender) -> None:
+        _move_to_front(sender.relays, relay)
         sender.send_times.clear()
-        sender.window_bytes = 0
+        sender.window_bytes = sender.probe_count = 0
         self._send_segments(peer, sender)
 
     def _handle_segment(self, relay: int, source: int, segment: _Segment) -> None:
@@ -365,6 +438,10 @@ class Tunnel:
             self._open_stream(relay, source, self._senders[source], segment.acknowledgement)
         else:
             self._handle_acknowledgement(relay, source, segment.acknowledgement)
+        if is_next and is_light and (sender := self._senders.get(source)):
+            sender.progressed_at_seconds = self._clock.get_seconds()  # An expiry would discard its fragments.
+            if not sender.send_times:
+                _move_to_front(sender.relays, relay)
         if is_next and is_new and earlier_number:
             self._report_loss(source)
         if is_next:
@@ -400,8 +477,13 @@ class Tunnel:
         is_same_process = frame.incarnation == sender.incarnation
         if is_same_process and frame.stream_number == sender.stream_number > 0:
             for _ in range(min(frame.received_count - sender.acknowledged_count, len(sender.queue))):
-                self._remove_first_segment(sender)
-            self._send_segments(peer, sender)
+                self._remove_first_segment(peer, sender)
+                self.on_progress(peer)
+            if sender.probe_count and frame.nonce == sender.nonce and self._is_overdue(sender):
+                self._suspected_until[sender.relays[0]] = self._clock.get_seconds() + RELAY_SUSPICION_SECONDS
+                self._resend_segments(relay, peer, sender)
+            else:
+                self._send_segments(peer, sender)
         elif frame.nonce == sender.nonce and not (
             is_same_process and frame.stream_number < sender.stream_number
         ):
@@ -416,19 +498,20 @@ class Tunnel:
         increment = 1 + int.from_bytes(self._host.generate_random_bytes(4))
         sender.incarnation, sender.stream_number = position.incarnation, position.stream_number + increment
         sender.nonce, sender.acknowledged_count = self._host.generate_random_bytes(NONCE_SIZE), 0
-        _move_to_front(sender.relays, relay)
-        self._resend_segments(peer, sender)
+        self._resend_segments(relay, peer, sender)
         if had_stream:
             self._report_loss(peer)
 
-    def _remove_first_segment(self, sender: _Sender) -> None:
+    def _remove_first_segment(self, peer: int, sender: _Sender) -> None:
         byte_count = _count_bytes(sender.queue.popleft())
         sender.queued_bytes -= byte_count
         sender.acknowledged_count += 1
-        sender.progressed_at_seconds = self._clock.get_seconds()
+        sender.progressed_at_seconds, sender.probe_count = self._clock.get_seconds(), 0
         if sender.send_times:
-            sender.send_times.popleft()
+            delivery_seconds = self._clock.get_seconds() - sender.send_times.popleft()
             sender.window_bytes -= byte_count
+            if byte_count > MIN_BULK_BYTES and not self._roster.is_light(peer):
+                self._delivery_times.append(delivery_seconds)
         if not sender.queue:
             sender.timeout_factor = 1
 

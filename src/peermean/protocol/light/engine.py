@@ -103,6 +103,7 @@ class LightEngine:
             queue_own_frame=self._queue_own_frame,
             lineage=ListedKeyLineage(identity, lambda _: None, [roster]),
         )
+        tunnel.on_progress = self.services.failure_detector.record_frame
         self.registry = _SparseRegistry(roster, host)
         self.submissions = SubmissionStore(host, roster)
         self.entry = LightEntry(self.services)
