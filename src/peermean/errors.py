@@ -41,6 +41,15 @@ class UnavailableError(PeermeanError):
     """The node cannot serve the request now; a retry may succeed."""
 
 
+class RequestQueuedError(UnavailableError):
+    """The submission or withdrawal is stored and not committed yet. It continues without its caller.
+
+    `document` is what the call would have returned, if that is known.
+    """
+
+    document: object = None
+
+
 class CertificateMismatchError(UnavailableError):
     """The node's API presents another certificate than the one that the client trusts."""
 

@@ -6,6 +6,8 @@ import msgspec
 
 Status = Literal["open", "running", "delayed", "refused", "done"]
 InputStatus = Literal["none", "pending", "committed"]
+RequestKind = Literal["submission", "correction", "withdrawal"]
+RequestState = Literal["queued", "sending", "unconfirmed", "committed", "dropped", "replaced", "failed"]
 LossCause = Literal["old-disk", "empty-disk", "unverified-disk"]
 """Why a member cannot rely on its disk. It is unverified if too many neighbors have lost their own."""
 FINAL_STATUSES = ("done", "refused")
@@ -24,6 +26,11 @@ _INPUT_STATE_HELP = (
     "switched off. none: there is no input, or its withdrawal holds. pending: the latest submission or "
     "withdrawal is not confirmed, so keep the node running."
 )
+_REQUEST_STATE_HELP = (
+    "queued, sending: it is stored, and continues by itself. unconfirmed: the session's outcome decides "
+    "whether it counts. dropped: the session closed first. replaced: by a request of another copy of this "
+    "member. Like a failed one, those two never count."
+)
 
 
 class Observation(msgspec.Struct, frozen=True):
@@ -31,6 +38,22 @@ class Observation(msgspec.Struct, frozen=True):
 
     member: str
     description: str
+
+
+class RequestStatus(msgspec.Struct, frozen=True):
+    """A submission or withdrawal of this member."""
+
+    kind: RequestKind
+    is_standing: bool
+    file_name: str | None
+    requested_at: float
+    state: Annotated[RequestState, msgspec.Meta(description=_REQUEST_STATE_HELP)]
+    reason: str | None = None
+    """Why it waits, or why it was not committed."""
+    is_blocked: bool = False
+    """Whether it cannot advance now. It continues by itself once it can."""
+    progress: float = 1.0
+    may_switch_off: bool = True
 
 
 class SessionStatus(msgspec.Struct, frozen=True):
@@ -58,6 +81,10 @@ class SessionStatus(msgspec.Struct, frozen=True):
     """It is unset in a result that was fetched from before the member joined."""
     early_submitter: str | None = None
     """The member whose input fixed the history while an earlier session of the topic had no result."""
+    latest_request: RequestStatus | None = None
+    """None also if it is unknown, as after a restore."""
+    committed_request: RequestStatus | None = None
+    """The request that holds now, if that is known."""
 
     @property
     def is_final(self) -> bool:

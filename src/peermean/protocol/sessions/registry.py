@@ -15,7 +15,7 @@ from peermean.protocol.services import MAX_OBSERVATIONS
 from peermean.protocol.sessions.announcement import Announcement, decode_announcement
 from peermean.protocol.sessions.history import compute_topic_digest
 from peermean.protocol.sessions.skipped import SkippedSequences
-from peermean.protocol.status import Observation
+from peermean.protocol.status import Observation, RequestKind
 from peermean.statistics.names import normalize_name
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec, is_same_spec
 from peermean.statistics.validation import count_sums
@@ -28,6 +28,16 @@ MAX_UNFINISHED_SUMS = 2_000_000
 """Per organizer, so that none can block another. It bounds the shares that each holder stores."""
 MAX_FORKED_SESSIONS = 128
 """Per organizer. One that loses its disk, or cheats, can sign two announcements with one sequence number."""
+
+
+class OwnerRequest(msgspec.Struct, array_like=True, frozen=True):
+    """Describes a submission or withdrawal. `number` counts those to its session."""
+
+    number: int
+    kind: RequestKind
+    is_standing: bool
+    file_name: str | None
+    requested_at: float
 
 
 class SessionRecord(msgspec.Struct):
@@ -76,6 +86,14 @@ class SessionRecord(msgspec.Struct):
     """Whether it ended after its holders had shown a request of this member that the disk lacks."""
     lost_at: float | None = None
     """For an own session with `closes_at`: since when it awaits loss confirmations, if it was open then."""
+    earliest_close_at: float = 0.0
+    """The end of the policy's `min_open_hours`, which count from `announced_at`."""
+    latest_request: OwnerRequest | None = None
+    """Release 0.6.0 drops this field and the next two with each request, so they never outlive one."""
+    request_failure: str | None = None
+    """The name of the `WriteResult` with which `latest_request` has ended, if it cannot count."""
+    input_request: OwnerRequest | None = None
+    """The request that has stored the current submission or withdrawal."""
 
     @property
     def is_open(self) -> bool:
@@ -83,7 +101,7 @@ class SessionRecord(msgspec.Struct):
 
     def is_past_deadline(self, unix_seconds: float) -> bool:
         """One clock may be wrong, so this permits nothing irreversible."""
-        return self.closes_at is not None and self.closes_at <= unix_seconds
+        return self.closes_at is not None and max(self.closes_at, self.earliest_close_at) <= unix_seconds
 
     def compute_period_digest(self) -> bytes:
         return compute_period_digest(self.topic, self.period)

@@ -7,7 +7,7 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.host import Host
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.protocol.sessions.period_locks import PeriodLocks
-from peermean.protocol.sessions.registry import SessionRecord
+from peermean.protocol.sessions.registry import OwnerRequest, SessionRecord
 from peermean.statistics.data_age import check_data_age
 from peermean.statistics.policy import check_policy
 from peermean.statistics.repeats.differencing import summarize_submission
@@ -29,6 +29,7 @@ class Savepoint(msgspec.Struct, array_like=True, frozen=True):
 
     has_input: bool
     values: dict[str, bytes]
+    request: OwnerRequest | None = None
 
     def decode_submission(self) -> Submission | None:
         stored = (value for key, value in self.values.items() if key.startswith(_SUBMISSION_PREFIX))
@@ -83,7 +84,7 @@ class SubmissionStore:
     def create_savepoint(self, record: SessionRecord) -> Savepoint:
         keys = [_get_submission_key(record), *self.locks.list_keys(record)]
         values = {key: value for key in keys if (value := self._host.read(key)) is not None}
-        return Savepoint(record.has_input, values)
+        return Savepoint(record.has_input, values, record.input_request)
 
     def restore_savepoint(self, record: SessionRecord, savepoint: Savepoint) -> None:
         """Undo the later requests."""
@@ -91,7 +92,7 @@ class SubmissionStore:
         self._host.delete_prefix(key)
         if key in values:
             self._host.write(key, values.pop(key))
-        record.has_input = savepoint.has_input
+        record.has_input, record.input_request = savepoint.has_input, savepoint.request
         self.locks.revert_lock(record, values)
 
     def is_withdrawn(self, record: SessionRecord) -> bool:
@@ -102,7 +103,7 @@ class SubmissionStore:
         key = _get_submission_key(record)
         stored = self._host.read(key) if stays_readable else None
         self._host.write(key, _DISCARDED + (stored or b""))
-        record.has_input = False
+        record.has_input, record.input_request = False, None
         self.locks.reset_placeholder(record)
 
     def is_discarded(self, record: SessionRecord) -> bool:
