@@ -32,7 +32,9 @@ class QueueModel(RegisterModel):
             if transition.label[0] == "Receipt" and self.removed_rule is None:
                 attempt = next(item for item in state.attempts if item.version == transition.label[1])
                 if self._shows_later_request(state, holder, attempt):
-                    transition = transition._replace(state=transition.state._replace(receipts=holder.receipts))
+                    transition = transition._replace(
+                        state=transition.state._replace(receipts=holder.receipts)
+                    )
             yield transition
 
     def _iterate_phase_changes(self, state, index):
