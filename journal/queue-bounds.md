@@ -39,5 +39,5 @@ A model read both packages for every queue, table and resend, after repeated off
 
 ## Bounded only loosely
 
-- A `tunnel` between full members allows for its own upload, but not for that of others on the same uplink. Its resends then join a queue, for at most 30 s. Beside 14 other uploads on 20 Mbit/s, a frame of 1 MiB cost 2.9 MB (`tests/open_bugs/test_shared_uplinks.py`). The tunnel would need the size of the node's send queues.
+- A `tunnel` between full members allowed for its own upload, but not for that of others on the same uplink. Beside 14 other uploads on 20 Mbit/s, a frame of 1 MiB cost 2.9 MB. It now [probes before it resends](uplinks.md).
 - A neighbor that offers digests which it never serves adds [one retained `GossipRequest`](bugs/unserved-offers.md) for each, so its quota bounds them.

@@ -9,6 +9,7 @@ import pytest
 from peermean.api import light
 from peermean.api.documents import SessionInfo
 from peermean.decoding import ProtocolViolationError
+from peermean.light import gateways as gateways_module
 from peermean.light.gateways import REDIAL_SECONDS, REPLY_TIMEOUT_SECONDS, Gateways
 from peermean.light.listing import merge_pages
 from peermean.membership.identity import Identity
@@ -110,6 +111,41 @@ async def test_flood_is_slowed_and_a_long_frame_is_never_delivered(network, monk
     gateways.send_frame(member, b"", bytes(16 * light_links.MAX_INBOUND_FRAME_BYTES))
     await wait_until(lambda: not links.connections)
     assert len(sizes) == 30
+    await gateways.close()
+
+
+@run_with_network
+async def test_link_expires_only_while_it_is_unused(network):
+    member, links = await start_gateway(network, "gateway", encode(7))
+    gateways = create_gateways()
+    await gateways.poll_gateways([member], light.VersionQuery(), int)
+    connection = links.connections["light-0"]
+    listener = connection._listener
+    due_seconds = time.monotonic() + 1.5 * listener._limits.handshake_timeout_seconds
+    assert await gateways.poll_gateways([member], light.VersionQuery(), int) == [7]
+    listener.expire_handshakes(due_seconds)
+    assert not connection.link.is_closing
+    listener.expire_handshakes(due_seconds + 1.5 * listener._limits.handshake_timeout_seconds)
+    assert connection.link.is_closing
+    await gateways.close()
+
+
+@pytest.mark.parametrize("is_silent", [False, True], ids=["closed", "silent"])
+@run_with_network
+async def test_query_is_repeated_on_a_new_link_if_a_working_one_fails(network, monkeypatch, is_silent):
+    monkeypatch.setattr(gateways_module, "REDIAL_SECONDS", 0.0)
+    member, links = await start_gateway(network, "gateway", encode(7))
+    gateways = create_gateways()
+    await gateways.poll_gateways([member], light.VersionQuery(), int)
+    link = links.connections["light-0"].link
+    if is_silent:
+        monkeypatch.setattr(gateways_module, "REPLY_TIMEOUT_SECONDS", 2.0)
+        link.set_reading(False)
+    else:
+        link.abort("closed by the test")
+    assert await gateways.poll_gateways([member], light.VersionQuery(), int) == [7]
+    assert links.connections["light-0"].link is not link
+    assert len(gateways._tasks) == 2  # The reader and the writer of the new link.
     await gateways.close()
 
 

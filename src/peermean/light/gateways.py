@@ -23,7 +23,9 @@ from peermean.protocol.core.frames import encode
 from peermean.protocol.delivery.downloader import MAX_REPLY_BYTES
 
 REPLY_TIMEOUT_SECONDS = 10.0
-"""For each part of a reply, including the connection."""
+"""A query fails, and its connection is closed, after this long without a byte from the gateway."""
+MAX_REPLY_TIMEOUT_COUNT = 6
+"""A part of a reply may take this many timeouts while its busy gateway keeps sending."""
 HEDGE_SECONDS = 0.5
 """After this long, a fetch also asks the next gateway, and a poll ends if its answers agree."""
 REDIAL_SECONDS = 0.5
@@ -40,7 +42,9 @@ class _Connection:
         self.unsent: asyncio.Queue[bytes] = asyncio.Queue()
         self.unsent_bytes = 0
         self.replies: dict[int, asyncio.Future[bytes | None]] = {}
+        self.read_count = 0
         self.is_closed = False
+        self.task: asyncio.Task[None]
 
 
 class Gateways:
@@ -55,7 +59,7 @@ class Gateways:
         self._identity, self._context = identity, create_light_context(identity)
         self._connections: dict[tuple[str | None, bytes], _Connection] = {}
         """By address and pinned key, which a later roster version may change."""
-        self._tasks: list[asyncio.Task[None]] = []
+        self._tasks: set[asyncio.Task[None]] = set()
         self._numbers = itertools.count()
         self._responsive_names: set[str] = set()
 
@@ -131,18 +135,42 @@ class Gateways:
     async def _send_query(self, gateway: Member, query: light.Query) -> bytes | None:
         parts = []
         for offset in range(0, MAX_REPLY_BYTES, light.REPLY_PART_BYTES):
-            connection, number = self._connect(gateway), next(self._numbers)
-            if connection.is_closed:
-                return None
-            future = connection.replies[number] = asyncio.Future()
-            self.send_frame(gateway, light.QUERY_TAG, encode(light.Request(number, query, offset)))
-            await asyncio.wait([future], timeout=REPLY_TIMEOUT_SECONDS)
-            if not future.done() or (part := future.result()) is None:
+            connection = self._connect(gateway)
+            had_answered = connection.read_count > 0 and not connection.is_closed
+            part = await self._request_part(gateway, query, offset)
+            if part is None and had_answered and connection.is_closed:  # The gateway closes idle links.
+                part = await self._request_part(gateway, query, offset)
+            if part is None:
                 return None
             parts.append(part)
             if len(part) != light.REPLY_PART_BYTES:
                 return b"".join(parts)
         return None
+
+    async def _request_part(self, gateway: Member, query: light.Query, offset: int) -> bytes | None:
+        connection, number = self._connect(gateway), next(self._numbers)
+        if connection.is_closed:
+            return None
+        future = connection.replies[number] = asyncio.Future()
+        self.send_frame(gateway, light.QUERY_TAG, encode(light.Request(number, query, offset)))
+        try:
+            for _ in range(MAX_REPLY_TIMEOUT_COUNT):
+                read_count = connection.read_count
+                await asyncio.wait([future], timeout=REPLY_TIMEOUT_SECONDS)
+                if future.done():
+                    return future.result()
+                if connection.read_count == read_count:
+                    connection.is_closed = True
+                    connection.task.cancel()
+                    break
+            return None
+        finally:
+            connection.replies.pop(number, None)
+
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        self._tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._tasks.discard)
+        return task
 
     def _connect(self, gateway: Member) -> _Connection:
         key = gateway.address, gateway.signing_key
@@ -151,7 +179,7 @@ class Gateways:
             connection.is_closed and time.monotonic() - connection.dialed_at_seconds > REDIAL_SECONDS
         ):
             connection = self._connections[key] = _Connection()
-            self._tasks.append(asyncio.create_task(self._run_connection(gateway, connection)))
+            connection.task = self._start_task(self._run_connection(gateway, connection))
         return connection
 
     async def _run_connection(self, gateway: Member, connection: _Connection) -> None:
@@ -159,7 +187,7 @@ class Gateways:
             async with open_guest_connection(
                 self._identity, self._context, gateway.address or "", gateway.signing_key or None
             ) as (reader, writer):
-                self._tasks.append(writing := asyncio.create_task(_write_frames(connection, writer)))
+                writing = self._start_task(_write_frames(connection, writer))
                 try:
                     await self._read_frames(gateway.name, connection, reader)
                 finally:
@@ -176,6 +204,7 @@ class Gateways:
     async def _read_frames(self, name: str, connection: _Connection, reader: asyncio.StreamReader) -> None:
         decoder = FrameDecoder()
         while chunk := await reader.read(2**18):
+            connection.read_count += 1
             self._responsive_names.add(name)
             self.refusing_names.discard(name)
             for frame_type, payload in decoder.decode_frames(chunk):
@@ -229,9 +258,10 @@ def remove_key_pin(node: Member) -> Member:
 
 
 async def _write_frames(connection: _Connection, writer: asyncio.StreamWriter) -> None:
-    while True:
-        frames = [await connection.unsent.get()]
-        frames += [connection.unsent.get_nowait() for _ in range(connection.unsent.qsize())]
-        connection.unsent_bytes = 0
-        writer.write(b"".join(encode_frame(DATA_FRAME, frame) for frame in frames))
-        await writer.drain()
+    with suppress(OSError):  # The reader gets the error too.
+        while True:
+            frames = [await connection.unsent.get()]
+            frames += [connection.unsent.get_nowait() for _ in range(connection.unsent.qsize())]
+            connection.unsent_bytes = 0
+            writer.write(b"".join(encode_frame(DATA_FRAME, frame) for frame in frames))
+            await writer.drain()

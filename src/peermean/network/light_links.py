@@ -1,7 +1,7 @@
 """A gateway's connections from light members. Each member has one at a time, at a limited rate.
 
-They use the guests' protocol, so the listener ends each after `handshake_timeout_seconds`. The light member
-then dials again.
+They use the guests' protocol, so the listener ends each after `handshake_timeout_seconds` without a frame.
+The light member then dials again.
 """
 
 import asyncio

@@ -1,6 +1,7 @@
 """Inbound connections, from the accepted socket until the peer is authenticated."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 
@@ -56,6 +57,12 @@ class Listener:
 
     def expire_handshakes(self, now_seconds: float) -> None:
         self._limiter.remove_idle_hosts(now_seconds)
+        for (
+            connection
+        ) in self.guests.light_links.connections.values():  # Their time runs from the last frame.
+            if (link := connection.link).last_activity_seconds > self._pending_links.get(link, math.inf):
+                del self._pending_links[link]
+                self._pending_links[link] = now_seconds
         while self._abort_oldest_handshake(now_seconds - self._limits.handshake_timeout_seconds):
             pass
 
