@@ -21,6 +21,8 @@ class Protocol:
     version: int
     first_release: str
     """The oldest release of peermean that runs it."""
+    max_lane_dealer_group_count: int
+    """The groups of a shard over which the dealings of lane masks are spread."""
 
 
 PROTOCOLS = {
@@ -29,10 +31,12 @@ PROTOCOLS = {
         Protocol(
             version=6,
             first_release="0.6.0",
+            max_lane_dealer_group_count=1,
         ),
         Protocol(
             version=7,
             first_release="0.7.0",
+            max_lane_dealer_group_count=8,
         ),
     )
 }
