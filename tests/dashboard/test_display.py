@@ -69,12 +69,16 @@ def test_result_has_rates_changes_filters_and_a_chronological_history(session_id
     rows = get_rows(page, "Lanes")
     expect(rows).to_have_count(10)
     expect(rows.first.locator("td")).to_contain_text(
-        ["FL 1", "10", "13,30", "13,291.", "+1.0%", "13,260,000.00", "-0.3%"]
+        ["FL 1", "13,260,000.00", "13,30", "-0.3%", "market 13,291.", "+1.0%", "10"]
     )
     for period in reversed(PERIODS):
         expect(page.locator(".legend b")).to_have_text(period)
         page.locator("svg.chart").press("ArrowLeft")
     expect(page.locator("main .info")).to_contain_text("Each member added random noise of up to 0.0001%")
+    expect(get_rows(page, "Your position")).to_have_text(
+        [f"{period}20 lanes-0.3%" for period in PERIODS[::-1]]
+    )
+    page.get_by_text("Downloads with every column").click()
     history = openpyxl.load_workbook(io.BytesIO(download_file(page, "Download history"))).active
     assert [row[0] for row in history.values][1 :: len(LANES)] == list(PERIODS)
 

@@ -20,9 +20,9 @@ def test_old_session_shows_the_history_that_ends_with_it(page, clients):
     for index in range(1, DEFAULT_PERIOD_COUNT + 1):
         run_period(clients, create_spec("old", str(2020 + index)), 1000 + 200 * index)
     show_session(page, result.id)
-    expect(page.locator(".legend")).to_contain_text("2020Mean 1,000.00")
+    expect(page.locator(".legend")).to_contain_text("2020Market 1,000.00")
     page.get_by_label("Statistic").select_option("median")
-    expect(page.locator(".legend")).to_contain_text(f"2020Median {result.lanes[0].median:,.2f}")
+    expect(page.locator(".legend")).to_contain_text(f"2020Market median {result.lanes[0].median:,.2f}")
 
 
 def test_history_rounds_like_the_table(page, clients):
@@ -39,8 +39,8 @@ def test_history_rounds_like_the_table(page, clients):
     page.route("**/result*", lower_mean)
     page.route(lambda url: "/history?topic=rounding" in url, round_benchmark)
     show_session(page, run_period(clients, create_spec("rounding", "1"), 1517.36).id)
-    expect(get_rows(page, "Lanes").first).to_contain_text(f"{MARKUP_LANE}71,517.36")
-    expect(page.locator(".legend")).to_contain_text("Mean 1,517.36")
+    expect(get_rows(page, "Lanes").first).to_contain_text(f"{MARKUP_LANE}1,517.36")
+    expect(page.locator(".legend")).to_contain_text("Market 1,517.36")
 
 
 @pytest.mark.parametrize(("query", "expected"), [("=", ["A=B"]), ("ガザ", ["ガザ"]), ("koln", ["Köln"])])

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 from playwright.sync_api import expect
 
-from peermean.node.automation.standing import get_action_name
+from peermean.owner.automation.standing import get_action_name
 from tests.dashboard.support import click_button, create_spec, get_rows, select_file, show_session
 from tests.dashboard.test_organizer import fill_fields, open_announcement
 from tests.node.support import wait_until

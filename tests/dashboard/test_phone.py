@@ -58,7 +58,7 @@ def test_tap_near_a_history_point_shows_its_values(result_id, phone_page):
         marker = phone_page.locator("svg [data-series=value] circle").nth(index).bounding_box()
         phone_page.touchscreen.tap(marker["x"] - 15, marker["y"] + 15)
         expect(legend).to_have_text(
-            [period, f"Mean {cost + 4.5:,.2f}", f"Your cost {cost + CARRIER_INDEX:,.2f}"]
+            [period, f"Market {cost + 4.5:,.2f}", f"Your cost {cost + CARRIER_INDEX:,.2f}"]
         )
 
 
@@ -86,12 +86,13 @@ def test_margin_and_bounds_appear_in_the_table_and_the_chart(result_id, phone_pa
     phone_page.reload()
     tap_session(phone_page, result_id)
     rows = get_rows(phone_page, "Lanes")
-    expect(rows.first).to_contain_text("1,104.50± 12.50")
+    expect(rows.first).to_contain_text("1,104.50")
+    expect(rows.first).not_to_contain_text("12.50")
     expect(rows.last).to_contain_text(WITHHELD_DESCRIPTIONS["outside_band"])
-    expect(phone_page.locator(".legend")).to_contain_text("Mean 1,104.50 ± 12.50")
+    expect(phone_page.locator(".legend")).to_contain_text("Contributors' true mean: ± 12.50")
     assert phone_page.locator("svg .margin").get_attribute("d").count("V") == len(COSTS_BY_PERIOD)
     phone_page.get_by_label("Show bounds").tap()
-    for text in ("34.50", "820.00", "1,650.00"):
+    for text in ("12.50", "34.50", "820.00", "1,650.00"):
         expect(rows.first).to_contain_text(text)
     expect(rows.first.locator("td").last).to_have_text("7")
     phone_page.unroute_all(behavior="wait")

@@ -72,7 +72,7 @@ def test_reversed_lane_has_a_hint(page, result_id):
         assert ("opposite direction" in hint.text_content()) == has_hint
 
 
-@pytest.mark.parametrize("column", ["Mean", "Your cost"])
+@pytest.mark.parametrize("column", ["Market", "Your cost"])
 def test_show_bounds_keeps_the_sort(page, result_id, column):
     show_session(page, result_id)
     for _ in range(2):

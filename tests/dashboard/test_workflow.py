@@ -90,13 +90,18 @@ def test_session_from_announcement_to_result(page, clients):
         if value is not UNSET
     ]
     rows = get_rows(page, "Lanes")
-    expect(rows.first.locator("td")).to_have_text([MARKUP_LANE, "8", "1,100.00", "1,800.00", "+63.6%"])
+    expect(rows.first.locator("td")).to_have_text([MARKUP_LANE, "1,800.00", "1,100.00", "+63.6%+700.00", "8"])
     page.get_by_label("Show bounds").check()
     expect(rows.first.locator("td")).to_have_text([MARKUP_LANE, "8", "1,100.00", *bounds])
     expect(rows.last).to_contain_text("DAL-LAX1withheld")
     expect(get_rows(page, "Exclusions and evidence")).to_have_text(
         ["member-0008no input", "member-0009no input"]
     )
+    workbook = openpyxl.load_workbook(io.BytesIO(download_file(page, "Export to Excel")))
+    header, row, _ = workbook["Your lanes"].values
+    assert row[:5] == (MARKUP_LANE, 1800, 1100, 700, 63.64)
+    assert "Influence" in header
+    page.get_by_text("Downloads with every column").click()
     exported_rows = list(csv.DictReader(io.StringIO(download_file(page, "Download csv").decode())))
     assert [row["mean"] for row in exported_rows] == ["1100.0", ""]
     assert download_file(page, "Download certificates") == clients[0].get_outcome(session_id)
@@ -235,12 +240,12 @@ def test_history_follows_a_lane_across_periods_and_statistics(page, clients):
     show_session(page, session_id)
     points, legend = page.locator("svg [data-series=value] circle"), page.locator(".legend > *")
     expect(points).to_have_count(2)
-    expect(legend).to_contain_text(["2027-01", "Mean 1,100.00"])
+    expect(legend).to_contain_text(["2027-01", "Market 1,100.00"])
     points.last.hover()
-    expect(legend).to_contain_text(["2027-02", "Mean 1,200.00"])
+    expect(legend).to_contain_text(["2027-02", "Market 1,200.00"])
     expect(page.locator("main .warning")).to_contain_text("Your costs are not in this result. You had no")
     page.get_by_label("Statistic").select_option("median")
-    expect(legend).to_contain_text(["2027-01", f"Median {result.lanes[0].median:,.2f}"])
+    expect(legend).to_contain_text(["2027-01", f"Market median {result.lanes[0].median:,.2f}"])
     click_button(page, "DAL-LAX")
     expect(page.get_by_role("region", name="History of DAL-LAX")).to_contain_text("withheld in every period")
 
@@ -301,9 +306,9 @@ def test_large_result_renders_one_page_and_can_be_searched_and_sorted(page, clie
     expect(page.get_by_text("1\u201315 of 20,000")).to_be_visible()
     assert page.locator("main *").count() < 1000
     click_button(page, "Next")
-    expect(rows.first).to_contain_text(lanes[15].lane)
-    click_button(page, "Mean")
-    click_button(page, "Mean")
+    expect(rows.first).to_contain_text(clients[0].get_input(session_id)[15].lane)
+    click_button(page, "Market")
+    click_button(page, "Market")
     expect(rows.first).to_contain_text(max(lanes, key=lambda lane: lane.mean or 0).lane)
     page.get_by_placeholder("Search lanes").fill(lanes[-1].lane.lower())
     expect(rows.locator("td:first-child")).to_have_text([lanes[-1].lane])

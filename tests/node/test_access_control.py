@@ -83,7 +83,14 @@ def test_each_role_reaches_only_its_operations_and_a_viewer_no_cost(cluster, ses
     assert allowed["metrics"] == {"get_health", "get_metrics"}
     assert allowed["viewer"] >= {"get_result", "get_comparison", "get_history", "list_sessions"}
     assert allowed["viewer"] <= {item.operation for item in ENDPOINTS if item.method == "GET"}
-    cost_operations = {"get_input", "get_contribution", "preview_input", "submit_input", "withdraw_input"}
+    cost_operations = {
+        "approve_terms",
+        "get_input",
+        "get_contribution",
+        "preview_input",
+        "submit_input",
+        "withdraw_input",
+    }
     cost_operations |= {"get_pass_question", "answer_pass"}
     assert allowed["submitter"] - allowed["viewer"] == cost_operations
     assert texts["submitter"] >= {"get_input", "get_comparison", "get_history"}

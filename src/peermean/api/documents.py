@@ -141,7 +141,9 @@ class StoredInput(msgspec.Struct, frozen=True):
 class Health(msgspec.Struct, frozen=True):
     """Whether the node can serve its owner. `starting` means that it awaits answers from its neighbors."""
 
-    status: Literal["ready", "starting", "stopping", "storage-failure", "not-a-member", "duplicate-key"]
+    status: Literal[
+        "ready", "starting", "stopping", "storage-failure", "not-a-member", "duplicate-key", "outdated"
+    ]
 
 
 class RosterInfo(msgspec.Struct, frozen=True):
@@ -314,6 +316,12 @@ class ComparisonQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     lane: Annotated[str | None, Meta(description="Only this lane.")] = None
     own_lanes: Annotated[bool, Meta(description="Only the lanes that this member submitted.")] = False
     own_costs: Annotated[bool, Meta(description="With false, the report can be shared.")] = True
+
+
+class PositionQuery(msgspec.Struct, frozen=True):
+    statistic: Annotated[str | None, Meta(description="The market; default: the session's first.")] = None
+    bounds: Annotated[bool, Meta(description="Add the margin and the bounds of each lane.")] = False
+    own_costs: Annotated[bool, Meta(description="With false, the workbook can be shared.")] = True
 
 
 class HistoryQuery(msgspec.Struct, frozen=True):

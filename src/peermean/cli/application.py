@@ -9,7 +9,16 @@ from typing import Annotated
 import typer
 
 from peermean import errors
-from peermean.cli import announcements, comparisons, contributions, organizing, prices, results, sessions
+from peermean.cli import (
+    announcements,
+    comparisons,
+    contributions,
+    organizing,
+    prices,
+    results,
+    sessions,
+    terms,
+)
 from peermean.cli.common import ExitCode, escape_text
 from peermean.client import SessionRefusedError, WaitTimeoutError
 
@@ -32,6 +41,7 @@ sessions.app.command("schedule")(organizing.schedule_topic)
 sessions.app.command("unschedule")(organizing.unschedule_topic)
 sessions.app.command("schedules")(organizing.list_schedules)
 sessions.app.command("fetch-earlier")(organizing.fetch_earlier_results)
+sessions.app.command("terms")(terms.review_terms)
 sessions.app.command("result")(results.show_result)
 sessions.app.command("prices")(prices.show_prices)
 sessions.app.command("contribution")(contributions.show_contribution)

@@ -42,6 +42,7 @@ from peermean.api.documents import (
 from peermean.api.monitoring import Alert, AlertList, LinkedMember, LinkedMemberList
 from peermean.api.passes import PassAnswer, PassQuestion, PriceReport
 from peermean.api.proposals import CreatedInvitation, ProposalInfo, ProposalList, ProposalRequest
+from peermean.api.terms import TermsReview
 from peermean.client.connection import RETRY_INTERVAL_SECONDS, Connection
 from peermean.client.connection import WaitTimeoutError as WaitTimeoutError
 from peermean.client.connection import retry_requests as retry_requests
@@ -206,6 +207,15 @@ class Client(Connection):
         return self._request_document(
             SubmissionPreview, "POST", f"/v1/sessions/{session_id}/preview", _read_source(file), query=query
         )
+
+    def get_terms(self, session_id: str, lists_all: bool = False) -> TermsReview:
+        """Return what differs from the topic's session that this member last submitted to, or every term."""
+        path = f"/v1/sessions/{session_id}/terms"
+        return self._request_document(TermsReview, "GET", path, query={"all": lists_all})
+
+    def approve_terms(self, session_id: str) -> TermsReview:
+        """Approve the session's ranges and markets, so that no input to it needs `approve_terms`."""
+        return self._request_document(TermsReview, "POST", f"/v1/sessions/{session_id}/terms/approve")
 
     def withdraw_input(self, session_id: str) -> SessionInfo:
         """Take back this member's input before the close. A standing submission does not restore it."""

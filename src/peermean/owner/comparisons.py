@@ -171,6 +171,7 @@ def _build_comparison(periods: Sequence[_Period], period_count: int, query: Comp
             previous.session.period if previous else None,
             period.figures.protections,
             period.figures.notes + [PROFIT_NOTE] * period.spec.needs_fleet,
+            period.spec.currency,
         )
         for previous, period in pairs
     ]

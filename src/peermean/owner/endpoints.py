@@ -6,7 +6,7 @@ from functools import cached_property
 
 import msgspec
 
-from peermean.api import documents, passes, proposals
+from peermean.api import documents, passes, proposals, terms
 from peermean.api.monitoring import AlertList, LinkedMemberList
 from peermean.errors import InvalidInputError
 from peermean.files.options import ReadOptions
@@ -125,6 +125,21 @@ ENDPOINTS = (
         "A file with the catalog's lanes and empty costs.",
         _SPREADSHEETS,
         queries=(documents.TemplateQuery,),
+    ),
+    Endpoint(
+        "GET",
+        f"{_SESSION}/terms",
+        "get_terms",
+        "How the session's terms differ from those of this member's last submission to the topic.",
+        (terms.TermsReview,),
+        queries=(terms.TermsQuery,),
+    ),
+    Endpoint(
+        "POST",
+        f"{_SESSION}/terms/approve",
+        "approve_terms",
+        "Approve the session's ranges and markets for every later input to it.",
+        (terms.TermsReview,),
     ),
     Endpoint(
         "POST",
@@ -249,6 +264,14 @@ ENDPOINTS = (
         "This member's costs beside the result, and the change since the previous period. Confidential.",
         (Comparison, *_SPREADSHEETS),
         queries=(documents.ResultQuery, documents.ComparisonQuery),
+    ),
+    Endpoint(
+        "GET",
+        f"{_SESSION}/position",
+        "get_position",
+        "A workbook with this member's lanes against the market, in a few plain columns. Confidential.",
+        (MEDIA_TYPES["xlsx"],),
+        queries=(documents.PositionQuery,),
     ),
     Endpoint(
         "GET",

@@ -12,8 +12,10 @@ from typing import Protocol
 import msgspec
 
 from peermean.api.documents import (
+    DEFAULT_PERIOD_COUNT,
     ComparisonQuery,
     HistoryQuery,
+    PositionQuery,
     ResultQuery,
     SessionListQuery,
     StatusQuery,
@@ -21,11 +23,13 @@ from peermean.api.documents import (
     TemplateQuery,
 )
 from peermean.api.passes import PassAnswer, PriceReport
+from peermean.api.terms import TermsQuery
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError
 from peermean.files.costs.submissions import describe_submission
 from peermean.files.reports.comparisons import export_comparison
 from peermean.files.reports.export import MEDIA_TYPES
+from peermean.files.reports.positions import Position, export_position
 from peermean.files.reports.templates import export_template
 from peermean.owner.comparisons import ComparisonService
 from peermean.owner.exports import Document, Exporter, convert_result, encode_json
@@ -33,6 +37,7 @@ from peermean.owner.passes.answers import PassAnswerer
 from peermean.owner.requests import Request, Response
 from peermean.owner.result_figures import FigureCache
 from peermean.owner.sessions import MemberSessions
+from peermean.owner.terms import approve_terms, review_terms
 
 
 class Passes(Protocol):
@@ -67,6 +72,13 @@ class MemberHandlers:
         file_format = request.parse_query(TemplateQuery).format
         spec = await self._sessions.fetch_spec(request.session_id)
         return Response(await asyncio.to_thread(export_template, spec, file_format), MEDIA_TYPES[file_format])
+
+    async def get_terms(self, request: Request) -> object:
+        return await review_terms(self._sessions, request.session_id, request.parse_query(TermsQuery).all)
+
+    async def approve_terms(self, request: Request) -> object:
+        await approve_terms(self._sessions, request.session_id)
+        return await review_terms(self._sessions, request.session_id, lists_all=False)
 
     async def get_input(self, request: Request) -> object:
         await self._sessions.load_session(session_id := request.session_id)
@@ -119,6 +131,24 @@ class MemberHandlers:
         )
         file_format = request.parse_query(ResultQuery).format
         return await self._export_document(request, export_comparison, compare, file_format)
+
+    async def get_position(self, request: Request) -> object:
+        load_position = partial(self._load_position, request.session_id, request.parse_query(PositionQuery))
+        return await self._export_document(request, export_position, load_position, "xlsx")
+
+    async def _load_position(self, session_id: str, query: PositionQuery) -> Position:
+        selection = ComparisonQuery(query.statistic, own_costs=query.own_costs)
+        comparison = await self._comparisons.compare_session(session_id, selection)
+        history, result_lanes = None, []
+        if query.own_costs:
+            selection = ComparisonQuery(comparison.statistic, own_lanes=True)
+            history = await self._comparisons.compare_topic(
+                comparison.topic, DEFAULT_PERIOD_COUNT, selection, session_id
+            )
+        if query.bounds:
+            result_lanes = msgspec.json.decode(await self._sessions.render_result(session_id))["lanes"]
+        spec = self._sessions.get_spec(session_id)
+        return Position(comparison, history, spec.decimals, spec.cost_includes, result_lanes)
 
     async def _export_document(
         self,

@@ -48,6 +48,7 @@ class ComparedPeriod(msgspec.Struct, frozen=True):
     previous_period: str | None
     protections: str
     notes: list[str]
+    currency: str | None = None
 
 
 class Comparison(msgspec.Struct, frozen=True):

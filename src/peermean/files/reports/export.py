@@ -5,6 +5,7 @@ import io
 import re
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
+from typing import NamedTuple
 
 from peermean.errors import InvalidInputError
 
@@ -22,12 +23,19 @@ Table = Sequence[Sequence[str | int | float | Decimal | None]]
 """A header row followed by data rows."""
 
 
+class ColumnStyle(NamedTuple):
+    """`width` is in characters. `number_format` is an Excel format for the column's numbers."""
+
+    width: int
+    number_format: str | None = None
+
+
 def export_tables(tables: Mapping[str, Table], file_format: str) -> bytes:
     """Write `tables` as the worksheets of a workbook, or the first of them as CSV."""
     if file_format == "csv":
         return _export_csv(next(iter(tables.values())))
     if file_format == "xlsx":
-        return _export_workbook(tables)
+        return export_workbook(tables, {})
     raise InvalidInputError(f"format {file_format!r} is not supported; use csv or xlsx")
 
 
@@ -43,11 +51,14 @@ def _escape_formula(value: object) -> object:
     return TEXT_PREFIX + value if isinstance(value, str) and value.startswith(_FORMULA_PREFIXES) else value
 
 
-def _export_workbook(tables: Mapping[str, Table]) -> bytes:
+def export_workbook(tables: Mapping[str, Table], styles: Mapping[str, Sequence[ColumnStyle]]) -> bytes:
+    """A worksheet with an entry in `styles` also gets a bold header with filters."""
     from openpyxl import Workbook
     from openpyxl.cell.cell import ILLEGAL_CHARACTERS_RE, Cell, WriteOnlyCell
+    from openpyxl.styles import Font
+    from openpyxl.utils import get_column_letter
 
-    workbook = Workbook(write_only=True)
+    workbook, header_font = Workbook(write_only=True), Font(bold=True)
 
     def create_text_cell(text: str) -> Cell:
         text = _ESCAPE_START.sub("_x005F_", text)
@@ -56,12 +67,32 @@ def _export_workbook(tables: Mapping[str, Table]) -> bytes:
         cell.number_format = "@"
         return cell
 
-    for title, table in tables.items():
+    def create_cell(value: str | int | float | Decimal | None, number_format: str | None) -> object:
+        if isinstance(value, str):
+            return create_text_cell(value)
+        if value is None or number_format is None:
+            return value
+        cell = WriteOnlyCell(worksheet, float(value))
+        cell.number_format = number_format
+        return cell
+
+    for title, (header, *rows) in tables.items():
         worksheet = workbook.create_sheet(title)
         worksheet.freeze_panes = "A2"
-        worksheet.column_dimensions["A"].width = 24
-        for row in table:
-            worksheet.append([create_text_cell(value) if isinstance(value, str) else value for value in row])
+        column_styles = styles.get(title, [ColumnStyle(24)])
+        for number, style in enumerate(column_styles, 1):
+            worksheet.column_dimensions[get_column_letter(number)].width = style.width
+        header_cells = [create_text_cell(str(value)) for value in header]
+        if title in styles:
+            worksheet.auto_filter.ref = f"A1:{get_column_letter(len(header))}{len(rows) + 1}"
+            for cell in header_cells:
+                cell.font = header_font
+        worksheet.append(header_cells)
+        number_formats = dict(enumerate(style.number_format for style in column_styles))
+        for row in rows:
+            worksheet.append(
+                [create_cell(value, number_formats.get(index)) for index, value in enumerate(row)]
+            )
     stream = io.BytesIO()
     workbook.save(stream)
     return stream.getvalue()

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from aiohttp import web
 
+from peermean.files.reports.positions import BOUND_DESCRIPTIONS
 from peermean.protocol.status import PHASES
 from peermean.statistics.results import WITHHELD_DESCRIPTIONS
 
@@ -40,7 +41,11 @@ async def _get_index(request: web.Request) -> web.FileResponse:
 
 
 async def _get_constants_module(request: web.Request) -> web.Response:
-    constants = {"PHASES": PHASES, "WITHHELD_DESCRIPTIONS": WITHHELD_DESCRIPTIONS}
+    constants = {
+        "BOUND_DESCRIPTIONS": BOUND_DESCRIPTIONS,
+        "PHASES": PHASES,
+        "WITHHELD_DESCRIPTIONS": WITHHELD_DESCRIPTIONS,
+    }
     text = "".join(f"export const {name} = {json.dumps(value)};\n" for name, value in constants.items())
     return web.Response(text=text, content_type="text/javascript")
 

@@ -20,8 +20,9 @@ _COST_OPERATIONS = {
     "get_contribution",
     "get_pass_question",
     "answer_pass",
+    "approve_terms",
 }
-_OWN_COSTS_DEFAULTS = {"get_node": False, "get_comparison": True, "get_history": True}
+_OWN_COSTS_DEFAULTS = {"get_node": False, "get_comparison": True, "get_history": True, "get_position": True}
 """The operations whose parameter `own_costs` decides whether they show costs, with its default."""
 _VIEWER_OPERATIONS = {
     *_OWN_COSTS_DEFAULTS,
@@ -36,12 +37,14 @@ _VIEWER_OPERATIONS = {
     "get_session",
     "get_spec",
     "get_template",
+    "get_terms",
     "list_alerts",
     "list_linked_members",
     "list_proposals",
     "list_schedules",
     "list_sessions",
 }
+_AUDIT_EVENTS = {"preview_input": "file previewed", "approve_terms": "terms approved"}
 
 audit_logger = logging.getLogger("peermean.audit")
 audit_logger.setLevel(logging.INFO)  # It does not depend on `log_level`.
@@ -69,9 +72,7 @@ async def run_authorized(operation: str, handler: Handler, request: web.Request)
         audit_logger.warning("request denied", extra=fields)
         raise ForbiddenError(f"token {token.name!r} has the role {token.role}, and this request needs {role}")
     if has_costs and request.method != "GET":  # A request that fails or is interrupted may still take effect.
-        audit_logger.info(
-            "change of costs requested" if operation != "preview_input" else "file previewed", extra=fields
-        )
+        audit_logger.info(_AUDIT_EVENTS.get(operation, "change of costs requested"), extra=fields)
     response = await handler(request)
     if has_costs and request.method == "GET" and _shows_costs(operation, response):
         audit_logger.info("costs read", extra=fields)

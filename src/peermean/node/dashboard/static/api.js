@@ -119,7 +119,7 @@ async function saveResponse(path, query, fileName) {
 }
 
 export function downloadFile(session, resource, extension, query) {
-  const name = resource === "comparison" ? "comparison-confidential" : resource;
+  const name = ["comparison", "position"].includes(resource) ? `${resource}-confidential` : resource;
   const fileName = `${session.topic}-${session.period}-${name}.${extension}`;
   return saveResponse(`/sessions/${session.id}/${resource}`, query, fileName);
 }

@@ -121,6 +121,11 @@ export function createNumberFormatter(decimals, options = {}) {
   return (value) => (value == null ? "–" : format.format(value));
 }
 
+/** Like `createNumberFormatter`, with the symbol of the session's currency if it states one. */
+export function createCostFormatter({ decimals, currency }, options = {}) {
+  return createNumberFormatter(decimals, { ...(currency && { style: "currency", currency }), ...options });
+}
+
 export const formatInteger = createNumberFormatter(0);
 export const formatPercent = createNumberFormatter(1, {
   style: "unit",
@@ -134,6 +139,11 @@ export function formatCount(count, noun) {
 
 export function formatTime(unixSeconds) {
   return new Date(unixSeconds * 1000).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+}
+
+export function computeMedian(values) {
+  const sorted = Float64Array.from(values).sort();
+  return sorted.length === 0 ? null : (sorted[(sorted.length - 1) >> 1] + sorted[sorted.length >> 1]) / 2;
 }
 
 export function formatIdentifier(name) {

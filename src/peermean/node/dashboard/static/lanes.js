@@ -7,7 +7,6 @@ import { describeInexactMatches, searchRows } from "./search.js";
 import { PagedTable } from "./table.js";
 
 const MAX_FILTER_CHOICES = 60;
-const OWN_COST_KEYS = ["own_cost", "difference_percent"];
 
 /** Return a menu for each text attribute that has few values. */
 function createAttributeFilters(lanes, onchange) {
@@ -27,25 +26,33 @@ function createAttributeFilters(lanes, onchange) {
     );
 }
 
-function createDownloads(session, getStatistic, showsOwnCosts) {
+/** `getQuery()` returns the parameters of the workbook for the table as it is shown. */
+function createDownloads(session, getQuery, showsOwnCosts) {
   const output = createElement("div");
   const createButton = (label, name, download) =>
     createActionButton(label, output, download, { "aria-label": `Download ${name}` });
   const createResultButton = (format) =>
     createButton(format, format, () => downloadFile(session, "result", format, { format }));
-  const getQuery = () => ({ format: "xlsx", statistic: getStatistic() });
-  const comparisonCaption = showsOwnCosts ? "Confidential, with your costs" : "With changes, without your costs";
+  const getReportQuery = () => ({ format: "xlsx", statistic: getQuery().statistic });
+  const createCaption = (text) => createElement("span", { class: "muted caption" }, text);
+  const downloadWorkbook = () => downloadFile(session, "position", "xlsx", getQuery());
   return [
     createToolbar(
-      createElement("span", { class: "muted caption" }, "Result, without your costs"),
-      ["xlsx", "csv", "json"].map(createResultButton),
+      createActionButton("Export to Excel", output, downloadWorkbook, { class: "primary" }),
+      showsOwnCosts && createCaption("Confidential: it has your costs."),
     ),
-    createToolbar(
-      createElement("span", { class: "muted caption" }, comparisonCaption),
-      createButton("This period", "comparison", () =>
-        downloadFile(session, "comparison", "xlsx", getQuery()),
+    createElement(
+      "details",
+      {},
+      createElement("summary", {}, "Downloads with every column"),
+      createToolbar(createCaption("Result, without your costs"), ["xlsx", "csv", "json"].map(createResultButton)),
+      createToolbar(
+        createCaption(showsOwnCosts ? "Confidential, with your costs" : "With changes, without your costs"),
+        createButton("This period", "comparison", () =>
+          downloadFile(session, "comparison", "xlsx", getReportQuery()),
+        ),
+        createButton("Last 12 periods", "history", () => downloadHistory(session.topic, getReportQuery())),
       ),
-      createButton("Last 12 periods", "history", () => downloadHistory(session.topic, getQuery())),
     ),
     output,
   ];
@@ -75,8 +82,7 @@ export function createLanesCard(session, spec, result, statisticSelect, selectLa
   }
 
   function renderTable() {
-    const columns = createColumns(spec, comparison, rows, boundsCheckbox.checked, selectLane);
-    table.setColumns(columns.filter(({ key }) => showsOwnCosts || !OWN_COST_KEYS.includes(key)));
+    table.setColumns(createColumns(spec, comparison, rows, boundsCheckbox.checked, selectLane));
     applyFilters();
   }
 
@@ -93,6 +99,7 @@ export function createLanesCard(session, spec, result, statisticSelect, selectLa
     showsOwnCosts && createElement("label", {}, ownLanesCheckbox, " Only my lanes"),
     createElement("label", {}, boundsCheckbox, " Show bounds"),
   );
-  const downloads = createDownloads(session, () => comparison.statistic, showsOwnCosts);
+  const getQuery = () => ({ statistic: comparison.statistic, bounds: boundsCheckbox.checked });
+  const downloads = createDownloads(session, getQuery, showsOwnCosts);
   return { element: createCard("Lanes", toolbar, table.element, downloads), showComparison };
 }

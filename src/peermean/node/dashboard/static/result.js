@@ -3,6 +3,7 @@
 import { getImmutableJson, requestJson } from "./api.js";
 import { listStatistics } from "./catalog.js";
 import {
+  computeMedian,
   createAsyncContainer,
   createCard,
   createElement,
@@ -11,17 +12,14 @@ import {
   formatIdentifier,
   formatInteger,
   formatPercent,
+  replaceChildren,
 } from "./dom.js";
 import { createEvidenceCard } from "./evidence.js";
 import { createParticipationGuidance } from "./guidance.js";
-import { createLaneHistory } from "./history.js";
+import { createLaneHistory, createPositionHistory } from "./history.js";
+import { formatBenchmarkName } from "./lane-columns.js";
 import { createLanesCard } from "./lanes.js";
 import { createAppliedLimitsCard } from "./limits.js";
-
-function computeMedian(values) {
-  const sorted = Float64Array.from(values).sort();
-  return sorted.length === 0 ? null : (sorted[(sorted.length - 1) >> 1] + sorted[sorted.length >> 1]) / 2;
-}
 
 function createTile(label, value, detail) {
   return createElement(
@@ -35,33 +33,34 @@ function createTile(label, value, detail) {
 
 function createSummary(result, { statistic, periods, lanes }, isCounted) {
   const listValues = (key) => lanes.map((lane) => lane[key]).filter((value) => value != null);
-  const createMedianTile = (label, key) => {
-    const values = listValues(key);
-    return createTile(
-      label,
-      formatPercent(computeMedian(values)),
-      `median of ${formatCount(values.length, "lane")}`,
-    );
-  };
-  const ownLaneCount = listValues("own_cost").length;
+  const createMedianTile = (label, values) =>
+    createTile(label, formatPercent(computeMedian(values)), `median of ${formatCount(values.length, "lane")}`);
+  const [ownLaneCount, differences] = [listValues("own_cost").length, listValues("difference_percent")];
+  const countLanes = (isSelected) => formatInteger(differences.filter(isSelected).length);
+  const distribution = `${countLanes((value) => value > 0)} above, ${countLanes((value) => value < 0)} below`;
   const previousPeriod = periods[0].previous_period;
   return [
-    createTile(
-      "Members counted",
-      formatInteger(result.counted.length),
-      `${Object.keys(result.excluded).length} excluded`,
-    ),
+    ownLaneCount > 0 && [
+      createMedianTile(`You against the ${formatBenchmarkName(statistic).toLowerCase()}`, differences),
+      createTile("Your lanes", formatInteger(ownLaneCount), isCounted ? distribution : "not counted"),
+    ],
+    previousPeriod && createMedianTile(`Change since ${previousPeriod}`, listValues("change_percent")),
     createTile(
       "Lanes published",
       formatInteger(listValues("benchmark").length),
       `of ${formatInteger(lanes.length)}`,
     ),
-    previousPeriod && createMedianTile(`Change since ${previousPeriod}`, "change_percent"),
-    ownLaneCount > 0 &&
-      createTile("Your lanes", formatInteger(ownLaneCount), isCounted ? "counted" : "not counted"),
-    ownLaneCount > 0 &&
-      createMedianTile(`You against the ${statistic.replaceAll("_", " ")}`, "difference_percent"),
-  ].filter(Boolean);
+    createTile(
+      "Members counted",
+      formatInteger(result.counted.length),
+      `${Object.keys(result.excluded).length} excluded`,
+    ),
+  ];
+}
+
+function describeCosts({ currency, cost_includes: costIncludes }) {
+  const parts = [currency && `All costs are in ${currency}.`, costIncludes && `They include: ${costIncludes}`];
+  return parts.filter(Boolean).join(" ");
 }
 
 export async function createResultCards(session, spec, { name: memberName, canSubmit }) {
@@ -78,7 +77,7 @@ export async function createResultCards(session, spec, { name: memberName, canSu
     statistics.map((name) => createElement("option", { value: name }, formatIdentifier(name))),
   );
   const summary = createElement("div", { class: "tiles" });
-  const [historyContainer, output] = [createElement("div"), createElement("div")];
+  const [historyContainer, positionContainer, output] = Array.from({ length: 3 }, () => createElement("div"));
   const lanesCard = createLanesCard(session, spec, result, statisticSelect, revealLane, canSubmit);
   const ownLanes = firstComparison.lanes.filter((lane) => lane.own_cost != null);
   let selectedLane = (ownLanes.find((lane) => lane.benchmark != null) ?? ownLanes[0] ?? result.lanes[0]).lane;
@@ -100,9 +99,12 @@ export async function createResultCards(session, spec, { name: memberName, canSu
 
   function showComparison(comparison) {
     shownStatistic = comparison.statistic;
-    summary.replaceChildren(...createSummary(result, comparison, result.counted.includes(memberName)));
+    replaceChildren(summary, createSummary(result, comparison, result.counted.includes(memberName)));
     lanesCard.showComparison(comparison);
     showHistory();
+    if (ownLanes.length === 0) return;
+    const position = createAsyncContainer(() => createPositionHistory(session, comparison.statistic));
+    positionContainer.replaceChildren(createCard("Your position", position));
   }
 
   async function changeStatistic() {
@@ -117,21 +119,17 @@ export async function createResultCards(session, spec, { name: memberName, canSu
   }
 
   showComparison(firstComparison);
-  const { notes } = firstComparison.periods[0];
-  const sidebar = createElement(
-    "div",
-    { class: "stack" },
-    historyContainer,
-    createEvidenceCard(session, result.excluded),
-  );
+  const notes = [describeCosts(spec), ...firstComparison.periods[0].notes].filter(Boolean);
+  const sidebar = createElement("div", { class: "stack" }, historyContainer, positionContainer);
   return [
     createParticipationGuidance(result, memberName, ownLanes.length > 0 || !canSubmit),
-    notes.length > 0 && createMessage("info", notes.join(" ")),
     output,
     summary,
     createElement("div", { class: "columns" }, lanesCard.element, sidebar),
+    notes.length > 0 && createMessage("info", notes.join("\n")),
     result.protections?.has_bands &&
       result.counted.includes(memberName) &&
       createAppliedLimitsCard(session, spec),
+    createEvidenceCard(session, result.excluded),
   ];
 }

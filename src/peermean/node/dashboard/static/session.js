@@ -32,6 +32,7 @@ import { createNextPeriodButton, createOrganizerCard, createStepAfterRefusal } f
 import { createLaterPassCard, createProfitCards } from "./profit.js";
 import { createResultCards } from "./result.js";
 import { createSubmissionCard } from "./submission.js";
+import { createTermsCard } from "./terms.js";
 import { createUploadCard } from "./upload.js";
 
 const SHORT_ID_LENGTH = 12;
@@ -120,12 +121,14 @@ export function createSessionView(sessionId) {
     const spec = await getSpec(session);
     if (session.status === "done") return createFinalCards(session, spec, node);
     const hasUpload = session.status === "open" && node.canSubmit && !spec.later_pass;
+    const termsCard = hasUpload ? await createTermsCard(session, () => {}) : null;
     uploadCard = hasUpload ? await createUploadCard(session, spec, handleAttempt) : null;
     // A body that was replaced while it loaded must not take the submission card from its successor.
     if (getBodyKey(session) !== getBodyKey(renderedSession)) return null;
     const isOpen = session.status === "open";
     return [
       spec.later_pass && createLaterPassCard(spec),
+      termsCard?.element,
       isOpen ? uploadCard?.element : createNote("Submissions are closed. The result will appear here."),
       submission?.element ?? createViewerCard(participationNote),
       isOpen && !spec.later_pass && createCatalogCard(spec),
