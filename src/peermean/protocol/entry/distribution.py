@@ -6,6 +6,7 @@ alone: under overload, that would multiply the load.
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from itertools import islice
 
 from peermean.crypto.field import ELEMENT_SIZE
 from peermean.crypto.sharing.dealer import Dealer
@@ -21,7 +22,15 @@ from peermean.protocol.core.timeouts import (
     PROBE_INTERVAL_SECONDS,
 )
 from peermean.protocol.entry.context import CONCURRENT_SHARING_COUNT, EntryContext, estimate_upload_seconds
-from peermean.protocol.entry.frames import Cause, Certify, EvidenceRequest, Receipt, Rejection, Share
+from peermean.protocol.entry.frames import (
+    BUSY_REASON,
+    Cause,
+    Certify,
+    EvidenceRequest,
+    Receipt,
+    Rejection,
+    Share,
+)
 from peermean.protocol.entry.header import Header, SharingId
 
 MAX_OFFSET_BYTES_PER_FRAME = 8 * 2**20
@@ -75,6 +84,8 @@ class Distribution:
             context.is_absent, self._stream_holders
         )
         self._share_loss_counts: dict[int, int] = {}
+        self._answer_times: dict[int, float] = {}
+        """By share index, of the first receipt or rejection, the earliest first."""
         self._verifiers: dict[int, _VerifierState] = {}
         self.started_at_seconds = context.services.clock.get_seconds()
         self._started_at_monotonic_seconds = context.services.host.get_monotonic_seconds()
@@ -101,6 +112,10 @@ class Distribution:
             if self.is_complete and state.loss_count != loss_counts[verifier]:
                 self._send_evidence(verifier, state)
 
+    def find_answer_time(self, index_count: int) -> float | None:
+        """Return the clock's time at which the holders of `index_count` share indexes had answered."""
+        return next(islice(self._answer_times.values(), index_count - 1, None), None)
+
     def handle_receipt(self, holder: int, receipt: Receipt) -> None:
         if tuple(receipt.tags) != self.shard.share_indexes.get(holder) or any(
             len(tags) != RECEIPT_SIZE for tags in receipt.tags.values()
@@ -108,6 +123,7 @@ class Distribution:
             raise ProtocolViolationError(f"a receipt must have {RECEIPT_SIZE} bytes per own share index")
         had_quorum = len(self.receipts) >= READ_QUORUM
         self.receipts.update(receipt.tags)
+        self._record_answer(holder)
         self._awaited_holders.discard(holder)
         if len(self.receipts) < READ_QUORUM:
             return
@@ -127,12 +143,17 @@ class Distribution:
                 self._send_evidence(verifier, state)
 
     def handle_rejection(self, peer: int, rejection: Rejection) -> None:
+        self._record_answer(peer)
         if rejection.cause is not Cause.UNAVAILABLE:
             return
         if rejection.frame_name == Share.__name__:
             self._share_loss_counts.pop(peer, None)
         elif peer in self._verifiers:
             self._verifiers[peer] = _VerifierState(request_count=1)
+
+    def _record_answer(self, holder: int) -> None:
+        for index in self.shard.share_indexes.get(holder, ()):
+            self._answer_times.setdefault(index, self._context.services.clock.get_seconds())
 
     def _handle_quorum(self) -> None:
         clock = self._context.services.clock
@@ -218,6 +239,8 @@ class Distributions(dict[SharingId, Distribution]):
 
     def __init__(self, context: EntryContext) -> None:
         super().__init__()
+        self.busy_listeners: dict[tuple[int, bytes], Callable[[], None]] = {}
+        """By the issuer and the ID of an own mask request. Each is called when that issuer is busy."""
         self._context = context
 
     def start_distribution(
@@ -245,6 +268,10 @@ class Distributions(dict[SharingId, Distribution]):
             distribution.handle_evidence_request(verifier, request)
 
     def handle_rejection(self, peer: int, rejection: Rejection) -> None:
+        if rejection.reason == BUSY_REASON and (
+            listener := self.busy_listeners.get((peer, rejection.subject))
+        ):
+            listener()
         for sharing_id, distribution in self.items():
             if sharing_id.version_digest == rejection.subject:
                 distribution.handle_rejection(peer, rejection)

@@ -164,6 +164,10 @@ class Cause(IntEnum):
     OVER_BUDGET = 2
 
 
+BUSY_REASON = "the issuer is busy with other members' masks"
+"""With `Cause.UNAVAILABLE`, the request is queued or being served, and its owner should keep that issuer."""
+
+
 class Rejection(BaseFrame, tag=214, frozen=True):
     subject: bytes
     """The header's digest, or the `request_id` of a mask."""

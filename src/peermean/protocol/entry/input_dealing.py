@@ -8,12 +8,16 @@ from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.entry import InputDealer
 from peermean.crypto.signatures import verify_signature
+from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS
 from peermean.protocol.entry.certification import Certification
 from peermean.protocol.entry.context import EntryContext
 from peermean.protocol.entry.distribution import Distribution, Distributions
 from peermean.protocol.entry.frames import Challenge, MaskOffer, MaskRelease, MaskRequest
 from peermean.protocol.entry.header import Header, Scope, compute_issuer_statement, compute_terms_statement
 from peermean.protocol.register.versions import SignedVersion
+
+TURN_UPLOAD_FACTOR = 3
+"""An issuer's uplink also carries its own sharings, lane masks and the segments of light members."""
 
 
 class InputDealing:
@@ -38,6 +42,14 @@ class InputDealing:
         self._awaited_since_seconds = math.inf
         """When the first request of the issuer's current step left."""
         context.probes.probe_holders(context.get_shard(scope, Role.INPUT), sum(scope.aligned_lengths))
+        self._has_busy_notice = False
+        """For the issuer's current step."""
+        distributions.busy_listeners[scope.issuer, self.request_id] = self._record_busy_notice
+
+    @property
+    def is_issuer_busy(self) -> bool:
+        """Whether the issuer has asked this owner to wait, and the time that it gets for that still runs."""
+        return self._has_busy_notice and self.get_awaited_seconds() <= 0
 
     def send_frames(self) -> None:
         """Send the requests of the current step, or repeat them."""
@@ -56,7 +68,7 @@ class InputDealing:
         self, offer: MaskOffer, witnesses: Sequence[Witness], sign_version: Callable[[bytes], SignedVersion]
     ) -> None:
         """Share the masked `witnesses`, given an `offer` that satisfies `is_offer_valid`."""
-        context, scope = self._context, self.scope
+        context, scope, self._has_busy_notice = self._context, self.scope, False
         dealer = self.dealer_class(
             context.create_dealer_context(scope, Role.INPUT),
             context.get_proof_batch(scope),
@@ -82,13 +94,29 @@ class InputDealing:
         """Return for how long the issuer may have been the only cause of the wait for its current step."""
         if self.certification and self.certification.awaits_other_verifiers:
             return 0.0
-        return self._context.services.clock.get_seconds() - self._awaited_since_seconds
+        seconds = self._context.services.clock.get_seconds() - self._awaited_since_seconds
+        return seconds - self._estimate_queue_seconds() if self._has_busy_notice else seconds
 
     def release_secrets(self) -> None:
         self._context.services.send_frame(self.scope.issuer, MaskRelease(self.request_id))
+        self._distributions.busy_listeners.pop((self.scope.issuer, self.request_id), None)
         if self.distribution is not None:
             del self._distributions[self.distribution.sharing_id]
         self.distribution = self.certification = None
+
+    def _record_busy_notice(self) -> None:
+        self._has_busy_notice = True
+
+    def _estimate_queue_seconds(self) -> float:
+        """Return the time for the turns of an issuer with over twice the mean number of owners.
+
+        The notice may be false. So the time is proportional to this sharing's length, like an attempt's cost.
+        """
+        context, roster = self._context, self._context.roster
+        turn_count = 2 * len(roster.all_members) / roster.member_count + 2
+        upload_round_trips = context.estimate_upload_round_trips(sum(self.scope.aligned_lengths))
+        turn_round_trips = TURN_UPLOAD_FACTOR * upload_round_trips + REQUEST_ROUND_TRIPS
+        return turn_count * turn_round_trips * context.services.clock.round_trip_seconds
 
 
 def is_offer_valid(context: EntryContext, issuer: int, offer: MaskOffer) -> bool:

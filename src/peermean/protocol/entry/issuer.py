@@ -1,6 +1,7 @@
 """The issuer: it gives a neighbor a fresh mask, and shares that mask to the neighbor's mask shard.
 
-It stores nothing. After its restart, or an eviction, the owner begins a new attempt.
+Requests take turns (`issuer_turns`). It stores nothing.
+After its restart, or an eviction, the owner begins a new attempt.
 """
 
 from collections import Counter, defaultdict
@@ -16,8 +17,9 @@ from peermean.decoding import ProtocolViolationError
 from peermean.protocol.core.timeouts import OUTAGE_SECONDS
 from peermean.protocol.entry.context import EntryContext, RefusalError, is_long_upload
 from peermean.protocol.entry.distribution import Distribution, Distributions
-from peermean.protocol.entry.frames import Cause, Challenge, MaskOffer, MaskRelease, MaskRequest
+from peermean.protocol.entry.frames import BUSY_REASON, Cause, Challenge, MaskOffer, MaskRelease, MaskRequest
 from peermean.protocol.entry.header import Scope, compute_issuer_statement, verify_header, verify_scope
+from peermean.protocol.entry.issuer_turns import IssuerTurns, RequestKey
 from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
 from peermean.protocol.register.versions import Version
 
@@ -44,10 +46,11 @@ class Issuer:
     def __init__(self, context: EntryContext, distributions: Distributions) -> None:
         self._context = context
         self._distributions = distributions
-        self._masks: dict[tuple[int, bytes], _IssuedMask] = {}
-        """By owner and request ID, the oldest first."""
-        self._probing_requests: dict[tuple[int, bytes], MaskRequest] = {}
-        """Those whose mask is dealt once the mask shard has answered its probes."""
+        self._turns = IssuerTurns(context)
+        self._scopes: dict[RequestKey, Scope] = {}
+        """Of all accepted requests, the oldest first."""
+        self._masks: dict[RequestKey, _IssuedMask] = {}
+        """Of those that have had their turn, once the mask shard has answered its probes."""
         self._mask_counts: defaultdict[bytes, Counter[int]] = defaultdict(Counter)
         """By session and owner, since its floor last rose."""
 
@@ -58,11 +61,8 @@ class Issuer:
 
     def finish_session(self, session_id: bytes) -> None:
         self._mask_counts.pop(session_id, None)
-        for key, request in list(self._probing_requests.items()):
-            if session_id in request.scope.session_ids:
-                self._delete_mask(key)
-        for key, mask in list(self._masks.items()):
-            if session_id in mask.scope.session_ids:
+        for key, scope in list(self._scopes.items()):
+            if session_id in scope.session_ids:
                 self._delete_mask(key)
 
     def handle_round(self) -> None:
@@ -81,14 +81,22 @@ class Issuer:
             raise ProtocolViolationError(f"request_id must have {DIGEST_SIZE} bytes")
         if mask := self._masks.get(key := (owner, request.request_id)):
             self._context.channel.send_encrypted(owner, mask.offer)
-        elif key not in self._probing_requests:
+            return
+        if key not in self._scopes:
             self._admit_scope(scope)
-            self._probing_requests[key] = request
+            self._scopes[key] = scope
+            for earlier_key in [item for item in self._scopes if item[0] == owner][:-MAX_MASKS_PER_OWNER]:
+                self._delete_mask(earlier_key)
             shard, length = self._context.get_shard(scope, Role.MASK), sum(scope.aligned_lengths)
-            self._context.probes.call_when_probed([shard], length, partial(self._issue_mask, key))
+            probe_holders = partial(self._context.probes.call_when_probed, [shard], length)
+            self._turns.add_request(
+                key, length, partial(probe_holders, partial(self._issue_mask, key, scope))
+            )
+        if self._turns.is_waiting(key):
+            raise RefusalError(Cause.UNAVAILABLE, BUSY_REASON)
 
     def handle_challenge(self, owner: int, challenge: Challenge) -> None:
-        mask, header = self._masks.get((owner, challenge.request_id)), challenge.header
+        mask, header = self._masks.get(key := (owner, challenge.request_id)), challenge.header
         if mask is None:
             raise RefusalError(Cause.INVALID, "the issuer no longer has the mask")
         if not self._context.get_verifier_shard(mask.scope).share_indexes.keys() >= set(challenge.verifiers):
@@ -101,12 +109,17 @@ class Issuer:
             ):
                 raise ProtocolViolationError("the header does not match the issued mask")
             mask.distribution = self._distributions.start_distribution(header, mask.dealer, mask.send_frames)
+            self._turns.record_upload(key, mask.distribution)
         elif header != mask.distribution.header:
             raise ProtocolViolationError("an issuer answers only one header per mask")
         mask.used_at_seconds = self._context.services.clock.get_seconds()
         mask.challenge_count += 1
         if mask.challenge_count <= MAX_CHALLENGES_PER_ROUND:
             mask.distribution.send_frames(challenge.verifiers)
+        if challenge.verifiers:
+            self._turns.record_owner_sharing(key)
+            if not mask.distribution.is_complete and self._turns.is_contended(key):
+                raise RefusalError(Cause.UNAVAILABLE, BUSY_REASON)
 
     def handle_release(self, owner: int, release: MaskRelease) -> None:
         self._delete_mask((owner, release.request_id))
@@ -123,16 +136,14 @@ class Issuer:
         for counter in counters:
             counter[scope.owner] += 1
 
-    def _issue_mask(self, key: tuple[int, bytes]) -> None:
-        if (request := self._probing_requests.pop(key, None)) is None:
+    def _issue_mask(self, key: RequestKey, scope: Scope) -> None:
+        if self._scopes.get(key) is not scope:
             return
-        context, scope = self._context, request.scope
+        context = self._context
         mask_seed, dealer = self._deal_mask(scope, context.get_batch(scope.session_ids))
         signature = context.services.identity.sign(compute_issuer_statement(dealer.digest))
-        offer = MaskOffer(request.request_id, mask_seed, dealer.digest, signature)
+        offer = MaskOffer(key[1], mask_seed, dealer.digest, signature)
         self._masks[key] = _IssuedMask(scope, dealer, offer, context.services.clock.get_seconds())
-        for earlier_key in [item for item in self._masks if item[0] == scope.owner][:-MAX_MASKS_PER_OWNER]:
-            self._delete_mask(earlier_key)
         context.channel.send_encrypted(scope.owner, offer)
 
     def _deal_mask(self, scope: Scope, batch: BatchCircuit) -> tuple[bytes, Dealer]:
@@ -141,8 +152,9 @@ class Issuer:
         sharing_context = context.create_dealer_context(scope, Role.MASK)
         return deal_mask(sharing_context, batch, stream_indexes, context.generate_seed())
 
-    def _delete_mask(self, key: tuple[int, bytes]) -> None:
-        self._probing_requests.pop(key, None)
+    def _delete_mask(self, key: RequestKey) -> None:
+        self._scopes.pop(key, None)
+        self._turns.remove_request(key)
         mask = self._masks.pop(key, None)
         if mask is not None and mask.distribution is not None:
             del self._distributions[mask.distribution.sharing_id]
