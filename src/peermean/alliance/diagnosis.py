@@ -18,11 +18,14 @@ from peermean.alliance.collusion import compute_exposure, compute_shift_risk
 from peermean.alliance.member_directory import MemberDirectory, is_listed
 from peermean.alliance.risks import estimate_tolerated_absence
 from peermean.alliance.survey import (
+    MemberStatus,
     QuorumMargin,
+    compute_activation,
     compute_margins,
     describe_member,
     probe_members,
     request_linked_members,
+    survey_members,
 )
 from peermean.api.config import NodeConfig
 from peermean.api.documents import Health, NodeInfo
@@ -31,6 +34,8 @@ from peermean.client import Client
 from peermean.errors import CertificateMismatchError, PeermeanError, UnavailableError
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
+from peermean.membership.protocol_reports import find_upgrade_notice
+from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.network.probe import ProbeResult, ProbeStatus, RosterSummary
 from peermean.network.tls import VERSION_MISMATCH_MESSAGE
@@ -100,6 +105,10 @@ def diagnose_member(
         findings += asyncio.run(
             check_peers(roster, member.identity, timeout_seconds, linked, neighbor_health, abstentions)
         )
+        if roster.protocol.version < NEWEST_PROTOCOL_VERSION:
+            findings += check_activation(
+                roster, survey_members(member, roster, roster.members, timeout_seconds)
+            )
     return findings
 
 
@@ -214,12 +223,25 @@ async def check_peers(
         message = f"{usable_count} of {len(neighbors)} are usable; a session needs {REQUIRED_NEIGHBOR_COUNT}"
         findings.append(Finding("error", "too-few-neighbors", "neighbors", message))
     findings += check_clock(results)
+    responses = (
+        result.response for index, result in zip(indexes, results, strict=True) if index in neighbors
+    )
+    if notice := find_upgrade_notice([item.protocols for item in responses if item]):
+        findings.append(
+            Finding("error" if notice.is_excluded else "warning", "outdated", "release", notice.message)
+        )
     if linked is not None:
         members = [
             describe_member(roster, *pair, linked) for pair in zip(roster.members, results, strict=True)
         ]
         findings.append(check_quorums(compute_margins(roster, members, abstentions)))
     return findings
+
+
+def check_activation(roster: Roster, members: Sequence[MemberStatus]) -> Iterator[Finding]:
+    if activation := compute_activation(roster, members):
+        code = "activation-available" if activation.is_available else "ok"
+        yield Finding("ok", code, "protocol", activation.describe_progress())
 
 
 def check_clock(results: Sequence[ProbeResult]) -> Iterator[Finding]:
@@ -255,6 +277,9 @@ def _interpret_probe(
                 "warning", "unreachable-peer", member.name, "outbound-only, and not connected to this node"
             )
         return Finding("ok", "ok", member.name, "outbound-only, so not probed")
+    if result.response and result.response.protocols.newest_version < roster.protocol.version:
+        message = f"its release lacks protocol version {roster.protocol.version}, and must be upgraded"
+        return Finding("warning", "outdated-peer", member.name, message)
     if result.status is ProbeStatus.REACHABLE:
         return _compare_rosters(roster, member, result.roster)
     code, explanation = _PROBE_FAILURES[result.status]

@@ -19,9 +19,11 @@ from peermean.api.monitoring import LinkedMember
 from peermean.client import Client
 from peermean.crypto.sharing.parameters import READ_QUORUM, WRITE_QUORUM
 from peermean.errors import ForbiddenError, PeermeanError
+from peermean.membership.activation import can_activate, get_activation_threshold
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
-from peermean.membership.roster import Roster
+from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION
+from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.network.limits import reserve_descriptors
 from peermean.network.probe import Prober, ProbeResult, ProbeStatus
 from peermean.node.monitoring.linked_members import describe_response
@@ -31,7 +33,7 @@ MAX_CONCURRENT_PROBES = 512
 NODE_POLL_SECONDS = 5.0
 """How long the node waits for a paused outbound-only member."""
 
-MemberState = Literal["ready", "not ready", "other roster", "unreachable", "unknown"]
+MemberState = Literal["ready", "not ready", "other roster", "outdated", "unreachable", "unknown"]
 
 
 class MemberStatus(msgspec.Struct, frozen=True):
@@ -42,6 +44,7 @@ class MemberStatus(msgspec.Struct, frozen=True):
     detail: str = ""
     release: str | None = None
     clock_offset_seconds: float | None = None
+    newest_protocol_version: int | None = None
 
 
 class QuorumMargin(msgspec.Struct, frozen=True):
@@ -64,11 +67,30 @@ class QuorumMargin(msgspec.Struct, frozen=True):
         return f"{self.name}: {self.available_count} available, {self.required_count} required"
 
 
+class ActivationStatus(msgspec.Struct, frozen=True):
+    """How many full members answer with a release that runs `protocol_version`, and which do not."""
+
+    protocol_version: int
+    ready_count: int
+    required_count: int
+    is_available: bool
+    unready_names: list[str]
+
+    def describe_progress(self) -> str:
+        counts = f"{self.ready_count:,} nodes are ready for protocol version {self.protocol_version}"
+        if self.is_available:
+            command = f"peermean roster propose --protocol-version {self.protocol_version}"
+            return f"{counts}; activate it with `{command}`"
+        return f"{counts}; its activation needs {self.required_count:,}, including an organizer's"
+
+
 class AllianceStatus(msgspec.Struct, frozen=True):
     roster_version: int
     light_member_count: int
     members: list[MemberStatus]
     quorums: list[QuorumMargin]
+    protocol_version: int
+    activation: ActivationStatus | None
 
 
 def survey_alliance(member: MemberDirectory, timeout_seconds: float) -> AllianceStatus:
@@ -84,7 +106,14 @@ def survey_alliance(member: MemberDirectory, timeout_seconds: float) -> Alliance
         else item
         for item in members
     ]
-    return AllianceStatus(roster.version, len(roster.light_members), members, margins)
+    return AllianceStatus(
+        roster.version,
+        len(roster.light_members),
+        members,
+        margins,
+        roster.protocol.version,
+        compute_activation(roster, members),
+    )
 
 
 def survey_members(
@@ -145,7 +174,25 @@ def describe_member(
     detail, version = "", item.roster_version
     if version < roster.version or (version == roster.version and item.roster_id != roster.roster_id.hex()):
         state, detail = "other roster", f"version {version} ({item.roster_id[:16]})"
-    return MemberStatus(member.name, state, detail, item.release, item.clock_offset_seconds)
+    if item.newest_protocol_version < roster.protocol.version:
+        state, detail = "outdated", f"lacks protocol version {roster.protocol.version}, and must upgrade"
+    elif item.newest_protocol_version < NEWEST_PROTOCOL_VERSION and not detail:
+        detail = f"not ready for protocol version {NEWEST_PROTOCOL_VERSION}"
+    return MemberStatus(
+        member.name, state, detail, item.release, item.clock_offset_seconds, item.newest_protocol_version
+    )
+
+
+def compute_activation(roster: Roster, members: Sequence[MemberStatus]) -> ActivationStatus | None:
+    """`members` are all full members, in the roster's order. Return None if the next version is unknown."""
+    version = roster.protocol.version + 1
+    ready = {index for index, item in enumerate(members) if (item.newest_protocol_version or 0) >= version}
+    if version > NEWEST_PROTOCOL_VERSION and len(ready) <= FAULT_BOUND:
+        return None
+    unready_names = [item.name for index, item in enumerate(members) if index not in ready]
+    return ActivationStatus(
+        version, len(ready), get_activation_threshold(roster), can_activate(roster, ready), unready_names
+    )
 
 
 def compute_margins(

@@ -9,6 +9,7 @@ import msgspec
 
 from peermean.api.documents import SessionInfo, SessionListQuery
 from peermean.membership.proposals import Proposal
+from peermean.membership.protocol_reports import ProtocolReport
 
 QUERY_TAG = b""
 ROSTER_TAG_SIZE = 4
@@ -126,6 +127,7 @@ class Reply(_Message, frozen=True):
     number: int
     part: bytes | None
     """`REPLY_PART_BYTES` of the reply from the offset on, or fewer at its end. None if there is no reply."""
+    protocols: ProtocolReport = ProtocolReport()
 
 
 class ListedPage(_Message, frozen=True):

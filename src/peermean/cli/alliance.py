@@ -55,6 +55,8 @@ def _print_status(status: "AllianceStatus", lists_all_members: bool) -> None:
         print(f"Light:     {status.light_member_count:,} members, which run no node and are in no quorum")
     print(f"Members:   {_format_counts(Counter(member.state for member in members))}")
     print(f"Releases:  {_format_counts(Counter(f'on {item.release}' for item in members if item.release))}")
+    progress = f"; {status.activation.describe_progress()}" if status.activation else ""
+    print(f"Protocol:  version {status.protocol_version}{progress}")
     wrong_count = sum(map(_has_wrong_clock, members))
     print(f"Clocks:    {wrong_count:,} differ from this host's by over {MAX_CLOCK_OFFSET_SECONDS:g} s\n")
     print_table(

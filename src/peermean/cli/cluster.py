@@ -90,9 +90,12 @@ def restart_nodes(
         list[str] | None, typer.Option("--node", help="A node; repeatable. Default: all.")
     ] = None,
 ) -> None:
-    """Start dead nodes again, and return when they are ready."""
-    with show_activity("Starting dead nodes"):
-        started_names = _open_cluster(directory).start(names or ())
+    """Start dead nodes, and return when they are ready. --node also upgrades a running node."""
+    cluster = _open_cluster(directory)
+    with show_activity("Starting nodes"):
+        if replaced_names := cluster.list_nodes_of_other_releases(names or ()):
+            cluster.stop(replaced_names)
+        started_names = cluster.start(names or ())
     print(f"Nodes started: {len(started_names)}")
 
 

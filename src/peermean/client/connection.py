@@ -24,6 +24,7 @@ from peermean.api.documents import (
     SessionInfo,
 )
 from peermean.api.interruption import run_on_thread
+from peermean.api.monitoring import OUTDATED_HEADER, log_upgrade_notice
 from peermean.api.request_age import REQUEST_AGE_HEADER, RequestAgeTracer, format_request_age
 from peermean.errors import (
     CertificateMismatchError,
@@ -205,6 +206,7 @@ class Connection:
                         tracer = RequestAgeTracer(self._command_start_seconds)
                         request.extensions["trace"] = tracer.handle_async_event
                     response = await http.send(request)
+                _log_upgrade_notice(response)
                 return msgspec.json.decode(_read_content(response), type=document_type)
             except httpx.TransportError as error:
                 return self._create_transport_error(error)
@@ -235,9 +237,16 @@ class Connection:
         if self._command_start_seconds is not None:
             request.extensions["trace"] = RequestAgeTracer(self._command_start_seconds).handle_event
         try:
-            return self._http.send(request)
+            response = self._http.send(request)
         except httpx.TransportError as error:
             raise self._create_transport_error(error) from error
+        _log_upgrade_notice(response)
+        return response
+
+
+def _log_upgrade_notice(response: httpx.Response) -> None:
+    if message := response.headers.get(OUTDATED_HEADER):
+        log_upgrade_notice(message)
 
 
 def _read_content(response: httpx.Response) -> bytes:

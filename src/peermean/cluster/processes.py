@@ -18,6 +18,7 @@ import time
 from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from importlib.metadata import version
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -35,6 +36,7 @@ from peermean.cluster.nodes import (
 )
 from peermean.cluster.plan import ClusterPlan
 from peermean.errors import ConflictError, NotFoundError, PeermeanError, UnavailableError
+from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION
 from peermean.membership.roster import FAULT_BOUND
 from peermean.membership.roster_directory import get_roster_path, install_roster
 from peermean.storage.store import initialize_state_directory
@@ -142,12 +144,17 @@ class Cluster:
             self._wait_until_ready(node, deadline)
         return [node.name for node in started]
 
-    def stop(self) -> None:
-        """End every node, paused ones included: with SIGTERM, and with SIGKILL after a timeout."""
+    def list_nodes_of_other_releases(self, names: Collection[str]) -> list[str]:
+        """Return those of `names` that run another release than this process."""
+        return [node.name for node in self.nodes if node.name in names and _runs_other_release(node)]
+
+    def stop(self, names: Collection[str] = ()) -> None:
+        """End the nodes `names` (default: all), paused ones included: with SIGTERM, later with SIGKILL."""
         with self._lock_directory():
-            processes = _find_processes(self.nodes)
+            nodes = [node for node in self.nodes if node.name in names or not names]
+            processes = _find_processes(nodes, includes_launchers=not names)
             for signal_number in (signal.SIGTERM, signal.SIGKILL):
-                for node in self.nodes:
+                for node in nodes:
                     node.send_signal(signal_number)
                     node.send_signal(signal.SIGCONT)
                 if _wait_until(lambda: not any(map(_is_alive, processes)), STOP_TIMEOUT_SECONDS):
@@ -208,7 +215,9 @@ class Cluster:
         with node.create_client() as client:
             while True:
                 with contextlib.suppress(PeermeanError):
-                    if client.get_health().status == "ready" or not self._can_become_ready(node):
+                    if client.get_health().status in ("ready", "outdated") or not self._can_become_ready(
+                        node
+                    ):
                         client.get_node()  # Another cluster's node on this port rejects the token.
                         return
                 if node.get_running_pid() is None:
@@ -232,15 +241,25 @@ def _check_api_port_unused(node: ClusterNode) -> None:
         raise UnavailableError(f"{node.name} cannot start: another process listens on {url.netloc}")
 
 
-def _find_processes(nodes: list[ClusterNode]) -> set[psutil.Process]:
-    """Return the processes of `nodes` and their launchers."""
+def _runs_other_release(node: ClusterNode) -> bool:
+    with node.create_client() as client, contextlib.suppress(UnavailableError):
+        if _is_running(node):
+            own = next(item for item in client.list_linked_members() if item.name == node.name)
+            return (own.release, own.newest_protocol_version) != (
+                version("peermean"),
+                NEWEST_PROTOCOL_VERSION,
+            )
+    return False
+
+
+def _find_processes(nodes: list[ClusterNode], includes_launchers: bool) -> set[psutil.Process]:
     processes = set()
     for pid in filter(None, (node.get_running_pid() for node in nodes)):
         with contextlib.suppress(psutil.NoSuchProcess, psutil.AccessDenied):
             process = psutil.Process(pid)
             processes.add(process)
             parent = psutil.Process(process.ppid())
-            if _LAUNCHER_MODULE in parent.cmdline():
+            if includes_launchers and _LAUNCHER_MODULE in parent.cmdline():
                 processes.add(parent)
     return processes
 

@@ -15,6 +15,7 @@ from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.errors import ForbiddenError, InvalidInputError, UnavailableError
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
+from peermean.membership.protocol_reports import ProtocolReport
 from peermean.membership.roster import FAULT_BOUND
 from peermean.network.framing import DATA_FRAME, FrameDecoder, encode_frame
 from peermean.network.guests import open_guest_connection
@@ -53,8 +54,10 @@ class Gateways:
     def __init__(self, identity: Identity, on_segments: Callable[[str, bytes, list[bytes]], None]) -> None:
         self.refusing_names: set[str] = set()
         """The nodes that have refused this member's key, and have sent nothing since."""
-        self.last_failure = ""
-        """Why the most recent failed connection has ended, such as another protocol version."""
+        self.failures: dict[str, str] = {}
+        """By node, why its latest failed connection has ended, such as another protocol version."""
+        self.protocol_reports: dict[str, ProtocolReport] = {}
+        """By node, that of its latest reply."""
         self._on_segments = on_segments
         self._identity, self._context = identity, create_light_context(identity)
         self._connections: dict[tuple[str | None, bytes], _Connection] = {}
@@ -195,7 +198,7 @@ class Gateways:
         except ForbiddenError:
             self.refusing_names.add(gateway.name)
         except (UnavailableError, ProtocolViolationError) as error:
-            self.last_failure = str(error)
+            self.failures[gateway.name] = str(error)
         finally:
             connection.is_closed = True
             for future in connection.replies.values():
@@ -215,6 +218,7 @@ class Gateways:
                     self._on_segments(name, frame.tag, frame.frames)
                     continue
                 reply = decode_peer_data(b"".join(frame.frames), _reply_decoder, "reply")
+                self.protocol_reports[name] = reply.protocols
                 if future := connection.replies.pop(reply.number, None):
                     future.set_result(reply.part)
 

@@ -12,11 +12,13 @@ from typing import cast
 import msgspec
 
 from peermean.api import light
+from peermean.api.monitoring import log_upgrade_notice
 from peermean.decoding import decode_peer_data
-from peermean.errors import ForbiddenError, InvalidInputError, UnavailableError
+from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, UnavailableError
 from peermean.light.gateways import Gateways, remove_key_pin
 from peermean.light.store import LightStore
 from peermean.membership.member import Member
+from peermean.membership.protocol_reports import UpgradeNotice, find_upgrade_notice
 from peermean.membership.roster import (
     FAULT_BOUND,
     Roster,
@@ -29,6 +31,7 @@ from peermean.membership.roster import (
 )
 from peermean.membership.roster_directory import list_roster_paths, load_latest_roster, write_roster_file
 from peermean.membership.successors import SuccessorProof, select_successor, verify_successor
+from peermean.network.tls import VERSION_MISMATCH_MESSAGE
 from peermean.protocol.core.frames import encode
 from peermean.protocol.lineage.succession import starts_chain
 
@@ -78,14 +81,27 @@ class LightRosters:
                 await self._follow_nodes(list(map(remove_key_pin, nodes)))
             if self.latest.version == version:
                 break
+        if notice := self.find_upgrade_notice():
+            log_upgrade_notice(notice.message)
         if answer_count > FAULT_BOUND:
             return
         if sum(item.name in self._gateways.refusing_names for item in self.list_gateways()) > FAULT_BOUND:
             raise self._create_refusal_error()
-        failure = self._gateways.last_failure and f" (last failure: {self._gateways.last_failure})"
+        failures = [
+            self._gateways.failures[item.name] for item in gateways if item.name in self._gateways.failures
+        ]
+        advice = "check the network connection, and retry" + "".join(f" ({item})" for item in failures[:1])
+        if sum(VERSION_MISMATCH_MESSAGE in item for item in failures) > FAULT_BOUND:
+            advice = next(item for item in failures if VERSION_MISMATCH_MESSAGE in item)
         raise UnavailableError(
             f"{answer_count} of this member's {len(gateways)} gateways answered, expected {FAULT_BOUND + 1}; "
-            f"check the network connection, and retry{failure}"
+            f"{advice}"
+        )
+
+    def find_upgrade_notice(self) -> UpgradeNotice | None:
+        reports = self._gateways.protocol_reports
+        return find_upgrade_notice(
+            [reports[item.name] for item in self._list_own_gateways() if item.name in reports]
         )
 
     @property
@@ -103,6 +119,8 @@ class LightRosters:
     async def load_version(self, version: int) -> Roster:
         """Return an installed version, or an earlier one that the installed ones prove."""
         if not 1 <= version <= self.latest.version:
+            if (notice := self.find_upgrade_notice()) and notice.is_excluded:
+                raise ConflictError(notice.message)
             raise UnavailableError(f"roster version {version} has not reached this member; retry")
         path = get_roster_path(self._directory, version)
         if version not in self._rosters and not path.exists():

@@ -14,6 +14,7 @@ from peermean.crypto.tls_certificates import compute_subject_name
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
+from peermean.membership.protocol_reports import ProtocolReport
 from peermean.network.framing import HEADER
 from peermean.network.tls import PROBE_NAME_PREFIX, PROBE_PROTOCOL, create_client_context, get_certificate
 
@@ -35,6 +36,7 @@ class ProbeResponse(msgspec.Struct, array_like=True, frozen=True):
     release: Annotated[str, msgspec.Meta(max_length=64)]
     unix_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_UNIX_SECONDS)]
     is_ready: bool
+    protocols: ProtocolReport = ProtocolReport()
 
     def compute_clock_offset(self, sent_at: float, received_at: float) -> float:
         """Return the least offset of the node's clock that fits the Unix times of request and response."""

@@ -21,6 +21,7 @@ import msgspec
 from peermean.crypto.tls_certificates import compute_subject_name
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
+from peermean.membership.protocol_reports import ProtocolReport
 from peermean.membership.roster import Roster
 from peermean.network.framing import INCARNATION_SIZE, Payload
 from peermean.network.guests import GuestHandler
@@ -53,7 +54,8 @@ class Transport:
         self.listen_port: int | None = None
         self.release = ""
         self.is_node_ready: Callable[[], bool] = lambda: True
-        """Probes report it, and `release`."""
+        self.create_protocol_report: Callable[[], ProtocolReport] = ProtocolReport
+        """Probes report it, `is_node_ready` and `release`."""
         self._roster_summary: RosterSummary | None = None
         self._name = identity.name
         self._listen_address = listen_address
@@ -113,7 +115,13 @@ class Transport:
         return sorted(self._environment.incompatible_names & self._members.keys())
 
     def encode_probe_response(self) -> bytes:
-        response = ProbeResponse(self._roster_summary, self.release, time.time(), self.is_node_ready())
+        response = ProbeResponse(
+            self._roster_summary,
+            self.release,
+            time.time(),
+            self.is_node_ready(),
+            self.create_protocol_report(),
+        )
         return msgspec.msgpack.encode(response)
 
     def set_members(

@@ -91,7 +91,7 @@ class LightGateway:
             with suppress(PeermeanError):
                 data = await self._answer_query(name, request.query)
         part = data and data[request.offset : request.offset + light.REPLY_PART_BYTES]
-        reply = encode(light.Reply(request.number, part))
+        reply = encode(light.Reply(request.number, part, self._engines.transport.create_protocol_report()))
         self._links.send_frames(name, [encode(light.LinkFrame(light.QUERY_TAG, [reply]))])
 
     async def _answer_query(self, name: str, query: light.Query) -> bytes | None:

@@ -22,6 +22,7 @@ from peermean.node.monitoring.alerts import AlertMonitor
 from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.monitoring.delay_log import DelayLog
 from peermean.node.monitoring.forgotten_results import ForgottenResultMonitor
+from peermean.node.monitoring.protocol_monitor import ProtocolMonitor
 from peermean.node.owner.earlier_results import EarlierResultExchange
 from peermean.node.owner.proposals import list_veto_warnings
 from peermean.node.owner.sessions import SessionService
@@ -83,6 +84,7 @@ class Node:
         self.engines.transport.release = SOFTWARE_VERSION
         self.engines.transport.is_node_ready = lambda: self.get_health().status == "ready"
         self.clock = ClockMonitor(self.engines)
+        self.protocols = ProtocolMonitor(self.engines, self.clock)
         self._forgotten_results = ForgottenResultMonitor()
         self.alerts = AlertMonitor(self.engines, self.sessions, self.clock, config.closing_alert_hours)
         self.delays = DelayLog(self.engines, self.store)
@@ -121,7 +123,8 @@ class Node:
             self.delays.collect_delays()
             self.sessions.record_catch_ups()
             status = self.get_health().status
-            if status in ("ready", "starting") or (status == "not-a-member" and self.engines.is_suspended):
+            is_suspended = status == "not-a-member" and self.engines.is_suspended
+            if status in ("ready", "starting", "outdated") or is_suspended:
                 await self._automation.run_due_actions(can_announce=status == "ready")
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
 
@@ -148,7 +151,10 @@ class Node:
             return Health("not-a-member" if self.engines.latest_roster else "starting")
         if self.engines.is_superseded or self.engines.transport.key_conflicts.is_refused:
             return Health("duplicate-key")
-        is_ready = current.engine.owner.accepts_submissions and not self.engines.roster_exchange.is_stale
+        if self.protocols.is_excluded:
+            return Health("outdated")
+        is_cut_off = self.engines.roster_exchange.is_stale or self.protocols.has_incompatible_neighbors
+        is_ready = current.engine.owner.accepts_submissions and not is_cut_off
         return Health("ready" if is_ready and not current.engine.describe_stall() else "starting")
 
     def get_neighbor_health(self) -> dict[str, str]:
@@ -172,7 +178,13 @@ class Node:
             )
         current = self.engines.current
         rejections = [f"roster file {name}: {error}" for name, error in self._roster_watcher.errors.items()]
-        if self.engines.is_loaded and self.engines.roster_exchange.is_stale:
+        if notice := self.protocols.find_notice():
+            rejections.insert(0, notice.message)
+        if (
+            self.engines.is_loaded
+            and self.engines.roster_exchange.is_stale
+            and not self.protocols.is_excluded
+        ):
             rejections.append(STALE_ROSTER_WARNING)
         damage = list_store_warnings(self.config.state_directory, self._database, self.store)
         if skipped_count := sum(item.engine.owner.skipped_session_count for item in self.engines.versions):

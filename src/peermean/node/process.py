@@ -20,6 +20,7 @@ from aiohttp import web
 
 from peermean.addresses import parse_address
 from peermean.api.config import NodeConfig
+from peermean.api.monitoring import OUTDATED_HEADER
 from peermean.core_dumps import disable_core_dumps
 from peermean.errors import InvalidInputError, PeermeanError, UnavailableError
 from peermean.membership.identity import Identity
@@ -97,6 +98,11 @@ async def _fetch_lost_results(node: Node) -> None:
             await node.earlier_results.fetch_results()
         await asyncio.sleep(FETCH_RETRY_SECONDS)
     await asyncio.Event().wait()
+
+
+async def _add_outdated_header(node: Node, _: web.Request, response: web.StreamResponse) -> None:
+    if notice := node.protocols.find_notice():
+        response.headers[OUTDATED_HEADER] = notice.message
 
 
 class _Supervisor:
@@ -201,6 +207,7 @@ class _Supervisor:
             resources.push_async_callback(node.close)
             application = create_application(node, lambda: self._is_stopping)
             application.middlewares.append(create_request_guard(guard))
+            application.on_response_prepare.append(partial(_add_outdated_header, node))
             try:
                 await self._start_api(application, resources)
                 await node.start()
@@ -224,6 +231,7 @@ class _Supervisor:
             "archiver": node.run_archiver,
             "later passes": node.passes.run,
             "clock monitor": node.clock.run,
+            "protocol monitor": node.protocols.run,
             "earlier roster versions": node.sessions.periods.earlier_versions.run,
             "later roster versions": RosterFetcher(node.identity, node.engines).run,
             "removal of fetched copies": partial(_remove_own_copies, node),

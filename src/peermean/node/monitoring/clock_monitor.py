@@ -7,6 +7,7 @@ import time
 
 from peermean.api.monitoring import MAX_CLOCK_OFFSET_SECONDS, describe_clock_offset
 from peermean.decoding import ProtocolViolationError
+from peermean.membership.protocol_reports import ProtocolReport
 from peermean.membership.roster import FAULT_BOUND
 from peermean.network.probe import ProbeResponse, decode_probe_response
 from peermean.node.runtime.engines import EngineGroup
@@ -21,6 +22,8 @@ MIN_READING_COUNT = 2 * FAULT_BOUND + 1
 
 class ClockMonitor:
     def __init__(self, engines: EngineGroup) -> None:
+        self.protocol_reports: dict[str, ProtocolReport] = {}
+        """By member, that of its latest answer."""
         self._engines = engines
         self._epoch_seconds: float | None = None
         """The neighbors' Unix time at monotonic time 0, so that a step of the own clock shows at once."""
@@ -57,13 +60,19 @@ class ClockMonitor:
         """Return the unverified answer of member `name` over the node's own link, if it gives one."""
         reply = await self._engines.peer_requests.send_request(name, StatusRequest(), REQUEST_TIMEOUT_SECONDS)
         with contextlib.suppress(ProtocolViolationError):
-            return decode_probe_response(reply) if reply else None
+            if reply:
+                response = decode_probe_response(reply)
+                self.protocol_reports[name] = response.protocols
+                return response
         return None
 
-    async def _poll_neighbors(self) -> bool:
+    def list_neighbor_names(self) -> list[str]:
         if (current := self._engines.current) is None:
-            return False
-        names = [current.roster.members[index].name for index in current.engine.services.neighbors]
+            return []
+        return [current.roster.members[index].name for index in current.engine.services.neighbors]
+
+    async def _poll_neighbors(self) -> bool:
+        names = self.list_neighbor_names()
         epochs = [item for item in await asyncio.gather(*map(self._read_epoch, names)) if item is not None]
         if len(epochs) >= MIN_READING_COUNT:
             self._epoch_seconds = statistics.median(epochs)

@@ -18,7 +18,15 @@ if TYPE_CHECKING:  # The commands import this module, and must not load the engi
 def describe_response(name: str, response: ProbeResponse, clock_offset_seconds: float) -> LinkedMember:
     roster = response.roster
     version, roster_id = (roster.version, roster.roster_id.hex()) if roster else (0, "")
-    return LinkedMember(name, response.release, response.is_ready, version, roster_id, clock_offset_seconds)
+    return LinkedMember(
+        name,
+        response.release,
+        response.is_ready,
+        version,
+        roster_id,
+        clock_offset_seconds,
+        response.protocols.newest_version,
+    )
 
 
 async def list_linked_members(engines: "EngineGroup", clock: "ClockMonitor") -> list[LinkedMember]:
