@@ -130,17 +130,3 @@ def test_close_awaits_an_entry_only_if_it_is_about_as_slow_as_the_others(lag_fac
     counted, _ = measure_close(session)
     assert counted == (EVERYONE if is_counted else other_members)
     assert calls[late_member].is_acknowledged == is_counted
-
-
-def test_close_ends_the_pacing_of_lane_masks_during_a_backlog():
-    simulation = Simulation(MEMBER_COUNT, seed=1)
-    entries = [node.engine.chain.pipeline.entry for node in simulation.nodes]
-    calls = start_backlog(simulation)
-    simulation.run_for(BACKLOG_SECONDS + 1)
-    session = FreightSession(simulation)
-    simulation.run_for(2)
-    assert all(bytes.fromhex(session.id) in entry.lane_masks.find_incomplete_sessions() for entry in entries)
-    counted, seconds = measure_close(session)
-    assert not any(call.has_ended for call in calls)
-    assert counted == EVERYONE
-    assert seconds < 2

@@ -98,11 +98,13 @@ class EntryNetwork:
     def sum_counter(self, name: str) -> int:
         return sum(node.engine.counters[name] for node in self.simulation.nodes)
 
-    def open_session(self, members: Iterable[int] | None = None) -> bytes:
+    def open_session(self, members: Iterable[int] | None = None, rotation: int = 0) -> bytes:
         """Admit a session on `members`, by default on all. A restart opens it on any member."""
         self._session_count += 1
         session_id = compute_digest("test session", self._session_count)
-        session = AdmittedSession(session_id, self._session_count, session_id[::-1], lambda: self.layout)
+        session = AdmittedSession(
+            session_id, self._session_count, session_id[::-1], lambda: self.layout, rotation
+        )
         self.sessions[session_id] = session
         for member in range(self.roster.member_count) if members is None else members:
             self.run_on_member(member, lambda entry: entry.open_session(session))

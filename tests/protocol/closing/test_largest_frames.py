@@ -54,7 +54,7 @@ def test_holder_that_a_lane_mask_dealer_omits_gets_offsets_above_the_frame_limit
         lane_masks = network.get_component(member).lane_masks
         lane_masks._shards = {0: lane_masks._shards[0]}  # Each further dealing takes hundreds of megabytes.
         if member != dealer:
-            lane_masks._begin_dealings = lambda: None
+            lane_masks._begin_dealing = lambda: None
         alter_type(
             network, member, frames.OffsetReply, lambda _, frame: sizes.append(len(encode(frame))) or frame
         )

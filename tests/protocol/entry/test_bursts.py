@@ -8,7 +8,7 @@ from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.dealer import Dealer
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.debouncer import MAX_HOLD_SECONDS
-from peermean.protocol.entry.lane_masks import LANE_MASK_COUNT, list_dealer_orders
+from peermean.protocol.entry.lane_dealers import list_dealer_orders
 from peermean.protocol.register.versions import Rank
 from peermean.testing.entry_network import EntryNetwork
 from tests.protocol.entry.support import OWNER, drop_type, list_issuers, open_ready_session, record_type
@@ -70,12 +70,6 @@ def test_steady_stream_of_manual_submissions_is_no_burst(network):
         assert all(request.results for request in requests[:-12])
 
 
-def test_burst_of_admissions_shares_its_lane_masks(network):
-    open_sessions(network, 10, interval_seconds=0.15)
-    dealer_count = LANE_MASK_COUNT * len(network.assignment.shards)
-    assert network.sum_counter("entry_dealt_lane_masks") == 2 * dealer_count
-
-
 @pytest.mark.parametrize(("session_count", "expects_offsets"), [(1, True), (20, False)])
 def test_dealer_waits_longer_for_a_late_holder_if_its_offsets_are_large(session_count, expects_offsets):
     network = EntryNetwork(9, lane_count=2000)
@@ -92,28 +86,10 @@ def test_dealer_waits_longer_for_a_late_holder_if_its_offsets_are_large(session_
     assert any(frame.evidence.offsets for _, frame in evidence) == expects_offsets
 
 
-def test_long_lane_masks_on_slow_uplinks_get_few_further_dealers():
-    network = EntryNetwork(9, lane_count=50_000, uplink_bits_per_second=20e6)
-    open_sessions(network, 1)
-    assert network.sum_counter("entry_dealt_lane_masks") <= (LANE_MASK_COUNT + 1) * len(
-        network.assignment.shards
-    )
-
-
-def test_further_dealers_of_long_lane_masks_do_not_wait_for_a_slow_upload_on_fast_links():
-    network = EntryNetwork(9, lane_count=50_000)
-    for member in (0, 1):
-        drop_type(network, member, frames.Share)
-    session_id = network.open_session()
-    network.simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds=10)
-
-
 def test_long_sharings_give_no_offsets_to_paused_holders_that_no_dealer_knows():
     network = EntryNetwork(72, lane_count=2000)
     issuer = list_issuers(network)[0]
-    first_dealers = {
-        holder for order in list_dealer_orders(network.assignment.shards) for holder in order[:3]
-    }
+    first_dealers = {holder for orders in list_dealer_orders(network.roster) for holder in orders[0][:3]}
     paused = sorted(set(range(72)) - {OWNER, issuer, *first_dealers})[-6:]
     for member in paused:
         network.simulation.pause(member)
@@ -147,24 +123,6 @@ def test_ended_dealings_are_freed_without_a_collection(network):
         assert {item for item in gc.get_objects() if isinstance(item, Dealer)} <= earlier_dealers
     finally:
         gc.enable()
-
-
-def test_lane_masks_yield_to_a_long_entry_only_until_the_close():
-    network = EntryNetwork(9, lane_count=20_000)
-
-    def simulate_long_entries():
-        for member in range(9):
-            network.get_component(member).context.record_long_entry()
-        network.simulation.call_later(0.1, simulate_long_entries)
-
-    simulate_long_entries()
-    session_id = network.open_session()
-    network.simulation.run_for(10)
-    assert network.sum_counter("entry_dealt_lane_masks") == 0
-    for member in range(9):
-        for holder in network.get_component(member).registers.holders.values():
-            holder.freeze_sessions([session_id])
-    network.simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds=2)
 
 
 @pytest.mark.parametrize(("delay_seconds", "is_refused"), [(0.1, False), (0.6, True)])

@@ -6,7 +6,7 @@ from peermean.crypto.sharing.commitment import Role
 from peermean.errors import LimitExceededError
 from peermean.protocol.entry.calls import MAX_CALLS_PER_SESSION
 from peermean.protocol.entry.header import SharingId
-from peermean.protocol.entry.lane_masks import list_dealer_orders
+from peermean.protocol.entry.lane_dealers import list_dealer_orders
 from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.register.versions import Rank
 from peermean.protocol.register.writer import InputState
@@ -73,7 +73,7 @@ def test_both_sharings_of_a_lane_mask_hold_one_fresh_vector():
     network.simulation.run_for(30)
     for shard_index, shard in enumerate(network.assignment.shards):
         masks = network.get_component(shard.holders[-1]).lane_masks.find_selection(session_id, shard_index)
-        dealers = list_dealer_orders(network.assignment.shards)[network.assignment.shards.index(shard)][:3]
+        dealers = list_dealer_orders(network.roster)[shard_index][0][:3]
         assert set(dealers) < set(shard.groups[0])
         assert [mask.header.scope.owner for mask in masks] == sorted(dealers)
         for mask in masks:

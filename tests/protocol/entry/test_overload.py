@@ -1,13 +1,10 @@
 """In an endless series of sessions, neither the entries nor the lane masks stop making progress."""
 
-import math
 from functools import partial
 
 import pytest
 
-from peermean.crypto.hashing import compute_digest
 from peermean.protocol.entry import frames
-from peermean.protocol.entry.load import MAX_PACING_SECONDS
 from peermean.protocol.register.attempts import WriteResult
 from peermean.testing.entry_network import EntryNetwork
 from tests.protocol.entry.support import OWNER, open_ready_session, record_type
@@ -59,49 +56,3 @@ def test_closed_session_gets_no_share_and_ends_no_attempt_of_an_open_one():
     network.run_on_member(OWNER, lambda entry: entry.submitter.close_session(closed_id))
     assert network.wait_for_results(requests) == [WriteResult.CLOSED, WriteResult.COMMITTED]
     assert {share.header.scope.session_ids for _, share in shares} == {(open_id,)}
-
-
-def test_lane_masks_stop_yielding_to_entries_at_the_close_of_an_earlier_session():
-    network = EntryNetwork(MEMBER_COUNT, lane_count=20_000)
-    simulation, earlier_id = network.simulation, network.open_session()
-    simulation.run_until(lambda: network.has_lane_masks(earlier_id))
-
-    def simulate_slow_entries():
-        for member in range(MEMBER_COUNT):
-            network.get_component(member).context.record_long_entry()
-            network.get_component(member).context.upload_time_share = 1.0
-        simulation.call_later(INTERVAL_SECONDS, simulate_slow_entries)
-
-    simulate_slow_entries()
-    session_id = network.open_session()
-    simulation.run_for(5)
-    assert not network.has_lane_masks(session_id)
-    freeze_session(network, earlier_id)
-    simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds=2)
-
-
-@pytest.mark.parametrize("cause", ["end of the backlog", "close", "timeout"])
-def test_lane_masks_yield_to_a_backlog_until_it_ends_or_their_session_needs_them(cause):
-    network = EntryNetwork(MEMBER_COUNT)
-    entries = [network.get_component(member) for member in range(MEMBER_COUNT)]
-    for entry in entries:
-        entry.context.has_backlog = True
-        entry.submitter.load.open_session(compute_digest("test session", 1), 0.0, math.inf)
-    session_id = network.open_session()
-    network.simulation.run_for(MAX_PACING_SECONDS / 2)
-    assert network.sum_counter("entry_dealt_lane_masks") == 0
-    for entry in entries:
-        entry.context.has_backlog = cause != "end of the backlog"
-        if cause == "close":
-            entry.submitter.load.end_pacing(session_id)
-    timeout_seconds = 2 + (cause == "timeout") * MAX_PACING_SECONDS / 2
-    network.simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds)
-
-
-def test_series_of_admissions_delays_the_lane_masks_of_no_shard_indefinitely():
-    network = EntryNetwork(MEMBER_COUNT, lane_count=2000, uplink_bits_per_second=100e6)
-    session_ids = []
-    for _ in range(60):
-        session_ids.append(network.open_session())
-        network.simulation.run_for(0.25)
-    assert all(map(network.has_lane_masks, session_ids[:30]))

@@ -283,13 +283,14 @@ class AdmittedSessions:
             self._host.call_later(PROPAGATION_SECONDS, partial(self._request_histories, session_id))
 
     def _open_session(self, session_id: bytes) -> None:
-        state, spec = self.states[session_id], self._registry.get_spec(self._registry.unfinished[session_id])
-        admission = state.admission
+        state, record = self.states[session_id], self._registry.unfinished[session_id]
+        admission, spec = state.admission, self._registry.get_spec(record)
         session = AdmittedSession(
             session_id,
             admission.slot_number,
             admission.compute_terms_digest(),
             lambda: self.load_part(admission).layout,
+            rotation=3 * record.organizer + record.sequence,
         )
         min_input_count = compute_min_input_count(self._services.roster, spec)
         if admission.is_exempt and not has_bands(self.load_part(admission).progress.history):

@@ -16,6 +16,8 @@ class AdmittedSession:
     terms_digest: bytes
     """Binds the roster version, the specification, the outcome format and the histories."""
     load_layout: Callable[[], Layout] = field(compare=False, repr=False)
+    rotation: int = 0
+    """It rises by one with each of an organizer's announcements, and selects the dealers of lane masks."""
     light_input_count: int = field(default=0, compare=False)
     """The light members that the manifest counts. Only the summation's copy of the session has it."""
 

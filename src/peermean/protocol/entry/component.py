@@ -55,9 +55,7 @@ class EntryComponent(Component):
         self.shares = self.holder.shares
         self.offset_server = OffsetServer(context)
         self.verifier = self.verifier_class(context, self.offset_server)
-        self.lane_masks = self.lane_masks_class(
-            context, self.distributions, self.registers.is_frozen, self.submitter.load
-        )
+        self.lane_masks = self.lane_masks_class(context, self.distributions, self.registers.is_frozen)
         self.floors.listeners += [
             self.registers.raise_floor,
             self.shares.delete_versions,
@@ -236,7 +234,6 @@ class EntryComponent(Component):
     def _record_share(self, sharing_id: SharingId, session_ids: Sequence[bytes]) -> None:
         if sharing_id.role in (Role.INPUT, Role.MASK):
             self.submitter.load.record_share(session_ids)
-            self.context.record_entry_share(session_ids)
         if sharing_id.role is Role.INPUT:
             self.submitter.load.record_input_share(sharing_id.version_digest)
 

@@ -9,8 +9,8 @@ from peermean.crypto.sharing.parameters import READ_QUORUM
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.core.frames import encode
 from peermean.protocol.entry.component import EntryComponent
+from peermean.protocol.entry.expected_summands import LANE_MASK_COUNT
 from peermean.protocol.entry.header import LaneMask, verify_lane_mask_certificate
-from peermean.protocol.entry.lane_masks import LANE_MASK_COUNT
 from peermean.protocol.register.reports import MAX_SESSIONS_PER_REPORT
 from peermean.protocol.register.snapshots import SnapshotProposal, verify_proposal
 from peermean.protocol.register.tables import Table

@@ -8,7 +8,7 @@ from peermean.crypto.sharing.dealer import Dealer
 from peermean.crypto.sharing.entry import deal_mask
 from peermean.protocol.entry.header import Scope
 from peermean.protocol.entry.lane_dealing import LaneDealing
-from peermean.protocol.entry.lane_masks import LaneMasks, _ShardState
+from peermean.protocol.entry.lane_masks import LaneMasks
 from peermean.protocol.summation.frames import Kind, Payload
 from peermean.testing.cheaters._collusion import ColludingEntry
 from peermean.testing.cheaters._engine import record_attack
@@ -26,8 +26,8 @@ class _Dealing(LaneDealing):
 class _LaneMasks(LaneMasks):
     dealing_class = _Dealing
 
-    def _list_due_sessions(self, state: _ShardState) -> list[bytes]:
-        return list(state.incomplete_sessions)
+    def _is_due(self, session_id: bytes, shard_index: int) -> bool:
+        return True
 
 
 class _Entry(ColludingEntry):
