@@ -3,12 +3,23 @@
 import msgspec
 import pytest
 
+from peermean.alliance.drafts import create_first_draft
 from peermean.errors import InvalidInputError
-from peermean.membership.policy import Policy, SessionPolicy, update_session_policy, validate_settings
+from peermean.membership.identity import Identity
+from peermean.membership.policy import (
+    NEW_ALLIANCE_LIMITS,
+    Policy,
+    SessionPolicy,
+    create_alliance_policy,
+    update_policy,
+    update_session_policy,
+    validate_settings,
+)
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec
 
+ORGANIZER_LIMITS = msgspec.structs.asdict(NEW_ALLIANCE_LIMITS)
 RELEASED_POLICY = (
     b'{"degree":8,"contributor_threshold":5,"minimum_inputs":5,"organizers":["a"],"sessions":{'
     b'"allow_exact":false,"min_period_hours":144.0,"min_history_share":0.5,"min_range_share":0.5,'
@@ -47,3 +58,25 @@ def test_local_and_released_policies_allow_the_longest_grace_period(policy):
 def test_setting_outside_its_range_is_rejected(assignment):
     with pytest.raises(InvalidInputError, match=assignment.replace("=", " is ")):
         validate_settings(update_session_policy(SessionPolicy(), [assignment]))
+
+
+def test_only_a_new_alliance_of_protocol_7_has_the_organizer_limits():
+    assert create_alliance_policy({}).list_settings().items() >= ORGANIZER_LIMITS.items()
+    assert create_alliance_policy({"min_open_hours": "0"}).organizer_limits.min_open_hours == 0
+    for policy in (
+        create_alliance_policy({"protocol_version": 6}),
+        Policy(sessions=SessionPolicy()),
+        Policy(),
+    ):
+        assert not any(name.encode() in msgspec.json.encode(policy) for name in ORGANIZER_LIMITS)
+        assert not any(policy.list_settings()[name] for name in ORGANIZER_LIMITS)
+
+
+@pytest.mark.parametrize("name", ORGANIZER_LIMITS)
+def test_alliance_adopts_an_organizer_limit_only_with_protocol_7(name):
+    members = [Identity.generate(f"m{index}").describe_member(f"host:{index + 1}") for index in range(9)]
+    policy = update_policy(Policy(organizers=("m0",)), {name: ORGANIZER_LIMITS[name]})
+    with pytest.raises(InvalidInputError, match=f"{name} .*need a later protocol_version"):
+        create_first_draft("freight", members, policy)
+    draft = create_first_draft("freight", members, update_policy(policy, {"protocol_version": 7}))
+    assert draft.policy.list_settings()[name] == ORGANIZER_LIMITS[name]

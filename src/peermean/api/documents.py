@@ -247,6 +247,9 @@ class AnnouncementQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     cost_includes: Annotated[str | None, Meta(description="What a cost must contain, or empty.")] = None
     pass_count: Annotated[int | None, Meta(description="For a profit objective.")] = None
     pass_seconds: Annotated[float | None, Meta(description="For a profit objective.")] = None
+    allow_repeat: Annotated[
+        bool, Meta(description="Announce it although the period has an open session.")
+    ] = False
 
 
 class SessionListQuery(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -57,6 +57,9 @@ def create_session(
     cost_includes: Annotated[
         str | None, typer.Option(help="What a cost must contain, such as 'linehaul and fuel, no tolls'.")
     ] = None,
+    allow_repeat: Annotated[
+        bool, typer.Option("--allow-repeat", help="Announce it although the period has an open session.")
+    ] = False,
     locations_file: Annotated[
         Path | None,
         typer.Option(
@@ -92,6 +95,7 @@ def create_session(
         cost_includes,
         pass_count,
         pass_seconds,
+        allow_repeat,
     )
     try:
         query = msgspec.convert(

@@ -44,10 +44,9 @@ from peermean.cli.roster_options import (
 from peermean.documents import load_document, save_document
 from peermean.errors import NotFoundError
 from peermean.membership.founding import get_approval_threshold
-from peermean.membership.policy import SessionPolicy, update_policy
+from peermean.membership.policy import create_alliance_policy
 from peermean.membership.proposals import get_board_allowance
-from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION
-from peermean.membership.roster import Policy, Roster, RosterDraft, load_roster, save_roster
+from peermean.membership.roster import Roster, RosterDraft, load_roster, save_roster
 from peermean.membership.roster_directory import (
     get_roster_path,
     load_latest_roster,
@@ -91,9 +90,7 @@ def draft_first_roster(
     settings = collect_settings(
         organizers, board, degree, contributor_threshold, minimum_inputs, protocol_version, assignments
     )
-    policy = update_policy(
-        Policy(sessions=SessionPolicy(), protocol_version=NEWEST_PROTOCOL_VERSION), settings
-    )
+    policy = create_alliance_policy(settings)
     draft = create_first_draft(alliance, load_requests(request_files), policy, allows_absent)
     save_document(draft, output_file)
     _print_draft(draft, None)
@@ -300,7 +297,7 @@ def show_roster(
         f"Degree {policy.degree}, contributor threshold {policy.contributor_threshold}, "
         f"minimum inputs {policy.minimum_inputs}, protocol version {roster.protocol.version}"
     )
-    settings = msgspec.structs.asdict(policy.session_policy)
+    settings = msgspec.structs.asdict(policy.session_policy) | msgspec.structs.asdict(policy.organizer_limits)
     print(f"Sessions: {', '.join(f'{name}={value}' for name, value in settings.items())}")
     print(f"Organizers: {', '.join(policy.organizers)}")
     if (membership := policy.membership_policy).board:

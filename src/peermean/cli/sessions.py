@@ -233,10 +233,8 @@ def _print_receipt(receipt: SubmissionReceipt) -> None:
     print(f"Submitted {_format_count(receipt.lane_count, 'lane')} to session {receipt.id[:SHORT_ID_LENGTH]}")
     _print_report(receipt)
     _print_exposure(receipt.exposure)
-    if receipt.pass_count:
-        print("The input is committed, so it counts in the first pass even if you switch off.")
-    else:
-        print("The input is committed, so it counts even if you switch off.")
+    subject = "first pass" if receipt.pass_count else "session"
+    print(f"The input is committed, so you can switch off. It counts if the {subject} gets enough inputs.")
 
 
 @app.command("withdraw")
@@ -252,7 +250,7 @@ def withdraw_input(
 def close_session(
     session: SessionArgument, config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: JsonOption = False
 ) -> None:
-    """End the submission window now. Only the session's organizer can."""
+    """End the submission window now, if the policy's min_open_hours allows it. Only the organizer can."""
     with Client.from_config(config_file) as client:
         _print_session(client, client.close_session(resolve_session_id(client, session)), as_json)
 

@@ -8,7 +8,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import asdict, force_setattr, replace
 
 from peermean.errors import InvalidInputError
-from peermean.membership.protocols import IMPLIED_PROTOCOL_VERSION
+from peermean.membership.protocols import IMPLIED_PROTOCOL_VERSION, NEWEST_PROTOCOL_VERSION, get_protocol
 
 Settings = TypeVar("Settings", bound=msgspec.Struct)
 
@@ -19,6 +19,7 @@ _SETTING_RANGES = {
     "persistent_noise": (0, 0.1),
     "exposure_budget": (1, 10**6),
     "min_data_age_days": (0, 3650),
+    "min_open_hours": (0, 30 * 24),
     "board_veto_hours": (0, 14 * 24),
     "board_veto_count": (1, 10**6),
     "board_change_share": (0, 0.25),
@@ -28,7 +29,10 @@ _SETTING_RANGES = {
 
 
 class StoredSessionPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The settings as a roster encodes them. UNSET is not encoded, so a roster of 0.2.0 keeps its ID."""
+    """The settings as a roster encodes them. UNSET is not encoded, so a roster of 0.2.0 keeps its ID.
+
+    msgspec sizes a map's header for all fields, so a 16th field would change the ID of every roster.
+    """
 
     allow_exact: bool = False
     """Exact sessions have no noise or clamping error. Off, because one liar moves their mean by 12%, and two
@@ -105,7 +109,24 @@ class MembershipPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return self.board_threshold or len(self.board) // 2 + 1
 
 
-ASSIGNABLE_SETTINGS = (*SessionPolicy.__struct_fields__, *MembershipPolicy.__struct_fields__[1:])
+class OrganizerLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """They keep an organizer from choosing what a result reveals (journal/organizer-limits.md).
+
+    The defaults apply to a roster without them, which every roster of protocol 6 is.
+    """
+
+    min_open_hours: float = 0.0
+    """If positive, members take no close before `closes_at`, nor this soon after the announcement."""
+    approve_changed_terms: bool = False
+    """Whether costs need their owner's approval to meet another range, topic or kind of statistic."""
+
+
+NEW_ALLIANCE_LIMITS = OrganizerLimits(min_open_hours=24.0, approve_changed_terms=True)
+ASSIGNABLE_SETTINGS = (
+    *SessionPolicy.__struct_fields__,
+    *OrganizerLimits.__struct_fields__,
+    *MembershipPolicy.__struct_fields__[1:],
+)
 """The names that `--policy NAME=VALUE` takes."""
 
 
@@ -122,11 +143,14 @@ class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     membership: MembershipPolicy | UnsetType = UNSET
     protocol_version: int | UnsetType = UNSET
     """See `protocols`. Release 0.6.0 refuses a roster that has this field."""
+    limits: OrganizerLimits | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         """The implied values of these settings are not encoded, so they alter no roster that lacks them."""
         if self.protocol_version == IMPLIED_PROTOCOL_VERSION:
             force_setattr(self, "protocol_version", UNSET)
+        if self.limits == OrganizerLimits():
+            force_setattr(self, "limits", UNSET)
         if isinstance(self.sessions, SessionPolicy) and not self.sessions.min_data_age_days:
             sessions = StoredSessionPolicy(**asdict(self.sessions))
             force_setattr(self, "sessions", replace(sessions, min_data_age_days=UNSET))
@@ -134,6 +158,10 @@ class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def membership_policy(self) -> MembershipPolicy:
         return self.membership or MembershipPolicy()
+
+    @property
+    def organizer_limits(self) -> OrganizerLimits:
+        return self.limits or OrganizerLimits()
 
     @property
     def session_policy(self) -> SessionPolicy:
@@ -148,11 +176,11 @@ class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def list_settings(self) -> dict[str, Any]:
         """Return every effective setting by name, with those of the nested policies at the top level."""
         settings = asdict(self) | asdict(self.session_policy) | asdict(self.membership_policy)
-        del settings["sessions"], settings["membership"]
-        return settings | {"protocol_version": self.get_protocol_version()}
+        del settings["sessions"], settings["membership"], settings["limits"]
+        return settings | asdict(self.organizer_limits) | {"protocol_version": self.get_protocol_version()}
 
 
-def validate_settings(policy: SessionPolicy | MembershipPolicy) -> None:
+def validate_settings(policy: SessionPolicy | MembershipPolicy | OrganizerLimits) -> None:
     for name, value in asdict(policy).items():
         minimum, maximum = _SETTING_RANGES.get(name, (0, 1 if name.endswith("_share") else 10**9))
         if name != "board" and not minimum <= value <= maximum:
@@ -170,6 +198,14 @@ def update_session_policy(policy: SessionPolicy, assignments: list[str]) -> Sess
     return update_policy(Policy(sessions=policy), parse_assignments(assignments)).session_policy
 
 
+def create_alliance_policy(settings: Mapping[str, Any]) -> Policy:
+    """Return the policy of a new alliance, with `settings` as in `update_policy`."""
+    policy = Policy(sessions=SessionPolicy(), protocol_version=NEWEST_PROTOCOL_VERSION)
+    if get_protocol(update_policy(policy, settings).get_protocol_version()).has_organizer_limits:
+        policy = replace(policy, limits=NEW_ALLIANCE_LIMITS)
+    return update_policy(policy, settings)
+
+
 def update_policy(policy: Policy, settings: Mapping[str, Any]) -> Policy:
     """Return `policy` with `settings`, which are named as in `list_settings`. A value may be text."""
     if unknown_names := sorted(settings.keys() - policy.list_settings().keys()):
@@ -177,12 +213,17 @@ def update_policy(policy: Policy, settings: Mapping[str, Any]) -> Policy:
             f"invalid session policy: unknown setting {unknown_names[0]!r}; expected NAME=VALUE with one of "
             f"{', '.join(ASSIGNABLE_SETTINGS)}"
         )
-    fields = {}
-    for field, nested in (("sessions", policy.session_policy), ("membership", policy.membership_policy)):
+    fields: dict[str, Any] = {}
+    nested_policies = {
+        "sessions": policy.session_policy,
+        "membership": policy.membership_policy,
+        "limits": policy.organizer_limits,
+    }
+    for field, nested in nested_policies.items():
         if not settings.keys().isdisjoint(nested.__struct_fields__):
             fields[field] = _update_fields(nested, settings)
-    own_values = _update_fields(replace(policy, sessions=UNSET, membership=UNSET), settings)
-    return replace(own_values, **{"sessions": policy.sessions, "membership": policy.membership, **fields})
+    own_values = _update_fields(replace(policy, sessions=UNSET, membership=UNSET, limits=UNSET), settings)
+    return replace(own_values, **{name: getattr(policy, name) for name in nested_policies} | fields)
 
 
 def _update_fields(policy: Settings, settings: Mapping[str, Any]) -> Settings:

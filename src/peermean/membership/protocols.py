@@ -23,6 +23,10 @@ class Protocol:
     """The oldest release of peermean that runs it."""
     max_lane_dealer_group_count: int
     """The groups of a shard over which the dealings of lane masks are spread."""
+    has_organizer_limits: bool
+    """Whether a policy may set `min_open_hours` and `approve_changed_terms`."""
+    has_encrypted_store: bool
+    """Whether a member encrypts its private records from then on, also those of earlier chains."""
 
 
 PROTOCOLS = {
@@ -32,11 +36,15 @@ PROTOCOLS = {
             version=6,
             first_release="0.6.0",
             max_lane_dealer_group_count=1,
+            has_organizer_limits=False,
+            has_encrypted_store=False,
         ),
         Protocol(
             version=7,
             first_release="0.7.0",
             max_lane_dealer_group_count=8,
+            has_organizer_limits=True,
+            has_encrypted_store=True,
         ),
     )
 }

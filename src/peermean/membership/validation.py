@@ -17,7 +17,12 @@ from peermean.membership.member import (
     validate_public_address,
     verify_member,
 )
-from peermean.membership.policy import MIN_DEGREE, MembershipPolicy, Policy, validate_settings
+from peermean.membership.policy import (
+    MIN_DEGREE,
+    MembershipPolicy,
+    Policy,
+    validate_settings,
+)
 from peermean.membership.protocols import get_protocol
 from peermean.membership.shard_selection import MIN_SHARD_COUNT
 from peermean.membership.shards import ShardAssignment
@@ -55,7 +60,12 @@ def _require_distinct(records: tuple[Record, ...], field: str) -> None:
 
 
 def _validate_policy(policy: Policy, names: set[str], member_count: int) -> None:
-    get_protocol(policy.get_protocol_version())
+    protocol = get_protocol(policy.get_protocol_version())
+    if policy.limits is not UNSET and not protocol.has_organizer_limits:
+        raise InvalidInputError(
+            f"min_open_hours and approve_changed_terms need a later protocol_version than {protocol.version}"
+        )
+    validate_settings(policy.organizer_limits)
     if not MIN_DEGREE <= policy.degree <= MAX_DEGREE:
         raise InvalidInputError(f"degree is {policy.degree}, expected {MIN_DEGREE} to {MAX_DEGREE}")
     if not policy.degree < member_count <= MAX_MEMBER_COUNT:

@@ -7,6 +7,8 @@ An organizer sees whether a member has an input, so each limit that can reject o
   needs none if it is also valid with the changed limits rounded to powers of two, in both directions.
   Without approval, an organizer thus learns one comparison per limit, and a cost's power of two.
 - Changed lane names with numbers need that option too, unless the input is plain.
+- Under the policy's `approve_changed_terms`, nothing is rounded. Similar costs also need the option for
+  another topic, spelling or kind of statistic, which would replace their lane's band by a grid.
 - `markets` assign rows to lanes only after `approve_terms`.
 - `approve_session` has the effect of that option on every later input to the session.
 - A dry run approves nothing. It records only which limits its file has met, because its verdict can reach
@@ -22,6 +24,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from peermean.crypto.batch_hashing import hash_rows
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError
 from peermean.files.costs import lane_limits
@@ -30,14 +33,19 @@ from peermean.files.costs.lane_limits import CURVE_ROW, LIMIT_NAMES, NAMES_ROW
 from peermean.files.costs.limit_readings import ReadingStore, create_reading
 from peermean.files.costs.submissions import ParsedFile
 from peermean.files.options import ReadOptions
+from peermean.statistics.lane_text import get_lane_text
 from peermean.statistics.markets import encode_markets
-from peermean.statistics.spec import BooleanArray, SessionSpec
+from peermean.statistics.names import normalize_name
+from peermean.statistics.protected.bands import has_price_table
+from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 
 MIN_APPROVED_ID_LENGTH = 16
 _MARKETS_PREFIX = "node/approved-markets/"
 _SESSIONS_PREFIX = "node/approved-sessions/"
 _DIGEST_SIZE = 16
 _MAX_LISTED_CHANGE_COUNT = 3
+_TERMS_ROW = len(LIMIT_NAMES)
+"""Only a strict matrix of limits has it."""
 _PLAIN_HEADER = re.compile(rb"(?:\xef\xbb\xbf)?lane(?:,(?:cost|volume|price|min|max))+\r?\n", re.I)
 
 InputReader = Callable[[SessionSpec, ReadOptions, bool], Awaitable[ParsedFile]]
@@ -90,12 +98,17 @@ class TermsStore:
         if spec.markets:
             self._store.write(_get_markets_key(spec), b"1")
 
-    async def read_input(self, spec: SessionSpec, upload: Upload, read: InputReader) -> ParsedFile:
-        """Raise InvalidInputError for a bad input or unapproved terms. Commit the store, then report it."""
+    async def read_input(
+        self, spec: SessionSpec, upload: Upload, read: InputReader, is_strict: bool = False
+    ) -> ParsedFile:
+        """Raise InvalidInputError for a bad input or unapproved terms. Commit the store, then report it.
+
+        `is_strict` is the policy's `approve_changed_terms`.
+        """
         if upload.approves_terms and not upload.is_dry_run:
             self.approve_session(upload.session_id, spec)
         if upload.is_encoded or upload.approves_terms or self.are_markets_approved(spec):
-            return await self._read_under_limits(spec, upload, read)
+            return await self._read_under_limits(spec, upload, read, is_strict)
         reason = (
             "you have not approved the session's markets, which assign your rows to lanes; a wrong table "
             "can show its organizer your costs"
@@ -104,16 +117,22 @@ class TermsStore:
         if not upload.has_plain_header or spec.needs_fleet:
             raise upload.create_refusal(reason, None)
         try:
-            parsed = await self._read_under_limits(msgspec.structs.replace(spec, markets=()), upload, read)
+            parsed = await self._read_under_limits(
+                msgspec.structs.replace(spec, markets=()), upload, read, is_strict
+            )
         except InvalidInputError as error:
             raise upload.create_refusal(reason, error) from None
         if parsed.report.skipped_row_count:
             raise upload.create_refusal(reason, None)
         return parsed
 
-    async def _read_under_limits(self, spec: SessionSpec, upload: Upload, read: InputReader) -> ParsedFile:
+    async def _read_under_limits(
+        self, spec: SessionSpec, upload: Upload, read: InputReader, is_strict: bool
+    ) -> ParsedFile:
         options = msgspec.structs.replace(upload.options, approve_terms=None)
         limits = lane_limits.build_limits(spec)
+        if is_strict:
+            limits = np.vstack([limits, _hash_lane_terms(spec)])
         if self._readings.has_reading(spec, limits):
             return await read(spec, options, True)
         result = costs = await _try_reader(read(spec, options, True))
@@ -124,7 +143,8 @@ class TermsStore:
             spec, upload.data, costs.submission if isinstance(costs, ParsedFile) else None
         )
         is_partial = isinstance(costs, ParsedFile) and costs.report.skipped_row_count > 0
-        approved_matrices = self._readings.list_approved_limits(spec, reading, is_partial)
+        stored_matrices = self._readings.list_approved_limits(spec, reading, is_partial)
+        approved_matrices = (_resize_matrix(item, len(limits)) for item in stored_matrices)
         is_approved = self.is_session_approved(upload.session_id)
         changes = lane_limits.compare_limits(limits, () if is_approved else approved_matrices)
         met_limits = np.where(changes.is_changed, np.nan, limits)
@@ -151,7 +171,29 @@ async def _try_reader(call: Awaitable[ParsedFile]) -> ParsedFile | InvalidInputE
         return error
 
 
+def _hash_lane_terms(spec: SessionSpec) -> FloatArray:
+    """Return per lane a digest of all that selects its history or can reject its values."""
+    kind = spec.mode, spec.needs_volumes, spec.needs_curves, has_price_table(spec)
+    max_volume = spec.max_volume if spec.mode == "exact" else 0
+    common = compute_digest("lane terms", normalize_name(spec.topic), repr((*kind, max_volume)))
+    keys = get_lane_text(spec.catalog).keys ^ np.frombuffer(common, "<u8")[0]
+    bounds = np.ascontiguousarray(spec.catalog.bounds.T, "<f8").view("<u4")
+    digests = hash_rows(bounds, keys.astype("<u8").reshape(-1, 1).view("<u4"), 0)
+    return np.asarray(digests[:, 0] * 2.0**16 + (digests[:, 1] >> 16))  # A float holds 48 bits exactly.
+
+
+def _resize_matrix(limits: FloatArray, row_count: int) -> FloatArray:
+    """Limits that were stored under another policy lack `_TERMS_ROW`, or have it in excess."""
+    return np.vstack([limits, np.full((1, limits.shape[1]), np.nan)])[:row_count]
+
+
 def _describe_changes(spec: SessionSpec, is_changed: BooleanArray) -> str:
+    if not is_changed[:_TERMS_ROW].any():
+        return (
+            "you have submitted similar costs under another topic, range, spelling or kind of statistic, as "
+            f"on lane {spec.lane_names[int(is_changed[_TERMS_ROW].argmax())]!r}, and have not approved this "
+            "change; such lanes start without a band, so the result reveals more about your costs"
+        )
     positions = np.argwhere(is_changed[:NAMES_ROW].T)
     names = [
         f"{LIMIT_NAMES[row]} of lane {spec.lane_names[index]!r}"

@@ -102,7 +102,9 @@ class _Handlers(MemberHandlers):
         query = request.parse_query(AnnouncementQuery)
         async with request.receive_upload(self._large_announcement_semaphore) as data:
             spec = await read_announcement(data, query, self._sessions)
-            session_id = await self._sessions.announce_session(spec, request.check_connected)
+            session_id = await self._sessions.announce_session(
+                spec, request.check_connected, query.allow_repeat, is_manual=True
+            )
         return CreatedSession(session_id)
 
     async def preview_input(self, request: ServerRequest) -> object:

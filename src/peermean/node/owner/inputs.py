@@ -37,6 +37,7 @@ from peermean.node.workers.uploads import UploadParser
 from peermean.owner.automation.sessions import AutomaticInput
 from peermean.owner.automation.standing_notices import NoticeStore, describe_changes
 from peermean.owner.consent import ConsentStore
+from peermean.owner.period_sessions import check_result_is_possible
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.exposure import StandingRequest
@@ -251,8 +252,10 @@ class InputService(SessionQueries):
     async def _read_input(self, upload: Upload, read: InputReader) -> ParsedFile:
         """The record of the limits that `upload` has met is durable before a rejection leaves."""
         self._check_fetched(upload.session_id)
+        await check_result_is_possible(self, upload.session_id, self._engines.own_name)
+        is_strict = self.get_roster(upload.session_id).policy.organizer_limits.approve_changed_terms
         try:
-            return await self._consent.read_input(self.get_spec(upload.session_id), upload, read)
+            return await self._consent.read_input(self.get_spec(upload.session_id), upload, read, is_strict)
         except InvalidInputError:
             await self.wait_until_durable()
             raise

@@ -18,9 +18,11 @@ from peermean.node.owner.inputs import (
     WITNESS_TIMEOUT_SECONDS,
     InputService,
 )
-from peermean.node.runtime.engines import EngineGroup, RosterEngine
+from peermean.node.runtime.engines import EngineGroup
 from peermean.node.workers.solver_worker import SolverWorker
+from peermean.owner.period_sessions import check_period_is_free
 from peermean.protocol.chain.announcement_throttle import HISTORY_SECONDS
+from peermean.protocol.sessions.deadlines import ENFORCED_OPEN_SHARE, compute_min_open_seconds
 from peermean.protocol.sessions.replication import REPLICA_COUNT
 from peermean.statistics.spec import SessionSpec
 from peermean.storage.store import Store
@@ -40,9 +42,16 @@ class SessionService(InputService):
         self._solver = SolverWorker()
 
     async def announce_session(
-        self, spec: SessionSpec, check_current: Callable[[], None] = lambda: None
+        self,
+        spec: SessionSpec,
+        check_current: Callable[[], None] = lambda: None,
+        allow_repeat: bool = False,
+        is_manual: bool = False,
     ) -> str:
-        """Announce `spec` under the newest roster and return its ID. See `InputRequest.check_current`."""
+        """Announce `spec` under the newest roster and return its ID. See `InputRequest.check_current`.
+
+        Only an announcement that `is_manual` is checked against open sessions and `min_open_hours`.
+        """
         self._check_loaded()
         if (version := self._engines.current) is None:
             roster = self._engines.latest_roster
@@ -75,8 +84,11 @@ class SessionService(InputService):
                 self._engines.lineage.request_renewal()  # A recovery may have ended with a gap.
             self._check_storage()
             if self._engines.current is not version:
-                return await self.announce_session(spec, check_current)
-            self._check_close_time(spec, version)
+                return await self.announce_session(spec, check_current, allow_repeat, is_manual)
+            if not owner.has_announced(spec):  # A repeated announcement stays idempotent.
+                _check_close_time(spec, compute_min_open_seconds(version.roster, spec) * is_manual)
+                if is_manual and not allow_repeat:
+                    check_period_is_free(self, spec, self._engines.latest_roster or version.roster)
             check_current()
             self._engines.scheduler.wake()
             try:
@@ -120,10 +132,19 @@ class SessionService(InputService):
                 f"confirmed it within {WITNESS_TIMEOUT_SECONDS} s, so it may not take effect; retry"
             ) from None
 
-    def _check_close_time(self, spec: SessionSpec, version: RosterEngine) -> None:
-        """Reject a new session that would close at once. A repeated announcement stays idempotent."""
-        if spec.closes_at is None or not 0 <= spec.closes_at <= time.time():
-            return
-        if not version.engine.owner.has_announced(spec):
-            close_time = datetime.fromtimestamp(spec.closes_at, UTC)
-            raise InvalidInputError(f"closes_at {close_time:%Y-%m-%d %H:%M:%S} UTC is in the past")
+
+def _check_close_time(spec: SessionSpec, min_open_seconds: float) -> None:
+    """Reject a session that would close at once, or that the members would keep open beyond `closes_at`."""
+    now_seconds = time.time()
+    if (
+        spec.closes_at is None
+        or not 0 <= spec.closes_at <= now_seconds + ENFORCED_OPEN_SHARE * min_open_seconds
+    ):
+        return
+    close_time = f"closes_at {datetime.fromtimestamp(spec.closes_at, UTC):%Y-%m-%d %H:%M:%S} UTC"
+    if spec.closes_at <= now_seconds:
+        raise InvalidInputError(f"{close_time} is in the past")
+    raise InvalidInputError(
+        f"{close_time} is too soon for the roster's policy, which sets "
+        f"min_open_hours to {min_open_seconds / 3600:g}"
+    )

@@ -5,9 +5,14 @@
 | Its topic has no admitted, unfinished session              | At once, so no submission waits for a slot  |
 | Otherwise                                                  | On a member's signed request, or its close  |
 | Its organizer's admitted sessions have too many sums       | Once enough of those have ended             |
+| It follows an unfinished one in a series, see below        | Once that has ended, or is overdue          |
 
 A member requests the admission when it has a submission or withdrawal to write. The slot's value names that
 member, so a cheater that fixes an old history does not go unnoticed.
+
+Under the policy's `min_open_hours`, no request admits a session while an earlier one of its organizer and
+topic is unfinished and closes at least that much sooner. The request stays pending. Nobody can close the
+later session before its `closes_at`, so it still gets its time for inputs.
 """
 
 from collections import Counter
@@ -15,6 +20,7 @@ from collections.abc import Callable, Iterable
 
 from peermean.crypto.hashing import compute_digest
 from peermean.decoding import UnknownKeyError
+from peermean.membership.roster import Roster
 from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.core.step import Callback
@@ -23,6 +29,32 @@ from peermean.protocol.services import Services
 from peermean.protocol.sessions import registry
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.statistics.names import normalize_name
+
+OVERDUE_SHARE = 0.25
+"""Of `min_open_hours`. A session that has no result this long after `closes_at` delays no later one."""
+
+
+def find_awaited_session(
+    roster: Roster, records: Iterable[SessionRecord], record: SessionRecord, unix_seconds: float
+) -> SessionRecord | None:
+    """Return one of the unfinished `records` that must end before `record` is admitted.
+
+    A member has an organizer's lower sequence numbers first, so its verdict changes only to None.
+    """
+    if not record.earliest_close_at or record.closes_at is None:
+        return None
+    open_seconds = 3600 * roster.policy.organizer_limits.min_open_hours
+    earliest, latest = unix_seconds - OVERDUE_SHARE * open_seconds, record.closes_at - open_seconds
+    predecessors = (
+        other
+        for other in records
+        if other.closes_at is not None
+        and earliest < other.closes_at <= latest
+        and other.organizer == record.organizer
+        and other.sequence < record.sequence
+        and normalize_name(other.topic) == normalize_name(record.topic)
+    )
+    return next(predecessors, None)
 
 
 class AdmissionRequest(BaseFrame, tag=160, frozen=True):

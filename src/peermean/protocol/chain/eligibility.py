@@ -4,6 +4,7 @@ from collections.abc import Callable, Collection, Sequence
 from functools import partial
 
 from peermean.membership.roster import Roster
+from peermean.protocol.chain.admission import find_awaited_session
 from peermean.protocol.chain.checkpoint import Checkpoint
 from peermean.protocol.core.frames import Close
 from peermean.protocol.core.host import Host
@@ -75,6 +76,10 @@ class Eligibility:
 
     def is_closed(self, record: SessionRecord) -> bool:
         return record.is_closed or self._deadlines.is_due(record)
+
+    def find_awaited_session(self, roster: Roster, record: SessionRecord) -> SessionRecord | None:
+        records = self._registry.unfinished.values()
+        return find_awaited_session(roster, records, record, self._host.get_unix_seconds())
 
     def may_propose(self, record: SessionRecord, is_half_opened: bool = False) -> bool:
         """Beyond the limit of forks, members hold different ones, and could not all run a shared slot."""

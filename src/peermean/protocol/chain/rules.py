@@ -350,8 +350,10 @@ class SlotRules:
         due_records = []
         for record in records:
             is_needed = record.session_id in requested_ids or self._eligibility.is_closed(record)
-            if open_sessions.has_capacity(record) and (
-                is_needed or not open_sessions.has_predecessor(record)
+            if (
+                open_sessions.has_capacity(record)
+                and (is_needed or not open_sessions.has_predecessor(record))
+                and not self._eligibility.find_awaited_session(self._roster, record)
             ):
                 open_sessions.add_session(record)
                 due_records.append(record)

@@ -158,7 +158,7 @@ class SessionLifecycle:
         if is_own and not record.is_backfilled:
             self._update_backfill()
         self.unreported_ids.add(record.session_id)
-        self._deadlines.add_session(record)
+        self._deadlines.add_session(record, spec)
         self.confirm_outdated_sessions([record])
         self.inventory.publish_inventory()
         self.chain.queue_update()
@@ -179,6 +179,12 @@ class SessionLifecycle:
                 record
                 for record in records_to_close
                 if _get_stored_close(record, close) is None and flood.add_attester(peer, record, close)
+            ]
+        elif not close.is_cancellation:
+            records_to_close = [
+                record
+                for record in records_to_close
+                if not self._deadlines.is_close_early(record) or flood.add_attester(peer, record, close)
             ]
         if records_to_close:
             flood.forward_close(close, organizer, peer)

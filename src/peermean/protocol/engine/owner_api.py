@@ -3,6 +3,7 @@
 Methods raise the classes of `peermean.errors`.
 """
 
+import math
 from collections.abc import Callable
 from functools import partial
 
@@ -16,6 +17,7 @@ from peermean.protocol.engine.owner_inputs import OwnerInputs
 from peermean.protocol.engine.owner_queries import NOT_READY_MESSAGE, UNKNOWN_VERDICT_MESSAGE
 from peermean.protocol.engine.status import RECOVERY_MESSAGE
 from peermean.protocol.sessions.announcement import prepare_spec, sign_announcement
+from peermean.protocol.sessions.deadlines import compute_earliest_close
 from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, MAX_UNFINISHED_SUMS, SessionRecord
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.validation import count_sums
@@ -63,6 +65,13 @@ class OwnerApi(OwnerInputs):
     def close_session(self, session_id: str) -> None:
         record = self._find_own_record(session_id, "close")
         if record.is_open:
+            earliest_seconds = compute_earliest_close(record, is_organizer=True)
+            if (remaining_seconds := earliest_seconds - self._services.host.get_unix_seconds()) > 0:
+                hours, minutes = divmod(math.ceil(remaining_seconds / 60), 60)
+                raise ConflictError(
+                    f"the roster's policy sets min_open_hours, so the members keep session {session_id} open "
+                    f"for another {hours} h {minutes} min; you can cancel it"
+                )
             self._lifecycle.close_session(record)
 
     def cancel_session(self, session_id: str) -> None:

@@ -7,18 +7,42 @@
 
 Only a signed close and a decision are irreversible. Each follows the majority of a neighborhood. A member
 that knows a session as closed reports it as due, so that slow neighbors follow.
+
+Under the policy's `min_open_hours`, an organizer cannot choose who is counted by its timing:
+
+- A session stays open for that long from its arrival at each member, even if `closes_at` is sooner.
+- Before that time or `closes_at`, a member takes a signed close only from F + 1 neighbors. An honest one of
+  them has reached the time, so a member that was off at the announcement does not delay the session.
 """
 
 from collections import Counter
 from collections.abc import Iterable, Mapping
 
-from peermean.membership.roster import FAULT_BOUND
+from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.frames import Inventory
 from peermean.protocol.core.quorum import HONEST_MAJORITY_COUNT
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.statistics.spec import SessionSpec
 
 MIN_CLOCK_STEP_SECONDS = 1.0
+ENFORCED_OPEN_SHARE = 0.99
+"""Of `min_open_hours`. An honest organizer waits for all of it, but has had the announcement for longer."""
+
+
+def compute_min_open_seconds(roster: Roster, spec: SessionSpec) -> float:
+    """A later pass has a fixed set of members, and opens no count."""
+    return 3600 * roster.policy.organizer_limits.min_open_hours * (spec.later_pass is None)
+
+
+def compute_earliest_close(record: SessionRecord, is_organizer: bool = False) -> float:
+    """Return the Unix time from which a signed close counts, or 0 if it always does."""
+    if not record.earliest_close_at:
+        return 0.0
+    open_seconds = (record.earliest_close_at - record.announced_at) / (
+        ENFORCED_OPEN_SHARE if is_organizer else 1
+    )
+    return max(record.announced_at + open_seconds, record.closes_at or 0)
 
 
 class Deadlines:
@@ -32,9 +56,14 @@ class Deadlines:
         self._monotonic_deadlines: dict[bytes, float] = {}
         """Per session, `closes_at` according to the clock when this process got the announcement."""
 
-    def add_session(self, record: SessionRecord) -> None:
+    def add_session(self, record: SessionRecord, spec: SessionSpec) -> None:
+        if open_seconds := compute_min_open_seconds(self._services.roster, spec):
+            record.earliest_close_at = record.announced_at + ENFORCED_OPEN_SHARE * open_seconds
+            self._registry.save_record(record)
         if record.closes_at is not None:
-            remaining_seconds = record.closes_at - self._host.get_unix_seconds()
+            remaining_seconds = (
+                max(record.closes_at, record.earliest_close_at) - self._host.get_unix_seconds()
+            )
             self._monotonic_deadlines[record.session_id] = (
                 self._host.get_monotonic_seconds() + remaining_seconds
             )
@@ -68,6 +97,9 @@ class Deadlines:
             if self._monotonic_deadlines.get(record.session_id, cutoff_seconds) < cutoff_seconds
             and not (self._is_past(record) or record.is_closed)
         )
+
+    def is_close_early(self, record: SessionRecord) -> bool:
+        return not record.is_closed and self._host.get_unix_seconds() < compute_earliest_close(record)
 
     def is_due(self, record: SessionRecord) -> bool:
         return self._due_counts[record.session_id] + self._is_past(record) >= self._get_majority_count()

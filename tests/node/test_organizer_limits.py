@@ -1,0 +1,74 @@
+"""What the policy of a new alliance keeps an organizer from learning, on running nodes."""
+
+import time
+from functools import partial
+
+import pytest
+
+from peermean.errors import ConflictError, InvalidInputError
+from peermean.files.options import ReadOptions
+from peermean.membership.policy import Policy, create_alliance_policy
+from tests.node import test_standing_rules as rules
+from tests.node.test_turnout_limits import search_cost
+from tests.open_bugs.clusters import run_members
+
+FILE = b"lane,cost\nCHI-ATL,1800\n"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(
+            "peermean.cluster.plan.Policy", partial(Policy, limits=create_alliance_policy({}).limits)
+        )
+        with run_members(tmp_path_factory.mktemp("cluster"), protocol_version=7) as (running_cluster, _):
+            yield running_cluster
+
+
+def announce_session(cluster, topic, period, name="CHI-ATL", maximum=6000, **fields):
+    lanes = [{"lane": name, "min": 400, "max": maximum}, *fields.pop("other_lanes", ())]
+    document = {"topic": topic, "period": period, "lanes": lanes} | fields
+    session_id = cluster.nodes[0].create_client().create_session(document)
+    for node in cluster.nodes[1:]:
+        node.create_client().wait_for_announcement(session_id, rules.TIMEOUT_SECONDS)
+    return session_id
+
+
+def test_input_does_not_show_between_which_powers_of_two_a_cost_lies(cluster):
+    assert search_cost(cluster, "W", 1240) == search_cost(cluster, "X", 700) == [True] + [False] * 4
+
+
+@pytest.mark.parametrize(
+    ("member_index", "changes"),
+    [
+        (2, {"maximum": 6001}),
+        (3, {"topic": "another topic"}),
+        (4, {"name": "chi atl"}),
+        (5, {"statistics": ["weighted_mean"], "max_volume": 500}),
+    ],
+)
+def test_organizer_cannot_force_a_grid_without_the_approval_of_the_member(cluster, member_index, changes):
+    member, topic = cluster.nodes[member_index].create_client(), f"grid {member_index}"
+    member.submit_file(announce_session(cluster, topic, "2026-01"), FILE)
+    fields, file = {"topic": topic} | changes, b"lane,cost,volume\nCHI-ATL,1850,10\n"
+    session_id = announce_session(cluster, period="2026-02", **fields)
+    with pytest.raises(InvalidInputError, match="not approved"):
+        member.submit_file(session_id, file)
+    assert not member.get_session(session_id).has_input
+    member.submit_file(session_id, file, ReadOptions(approve_terms=session_id))
+    member.submit_file(announce_session(cluster, period="2026-03", **fields), file)
+
+
+def test_next_period_with_a_further_lane_needs_no_approval(cluster):
+    member = cluster.nodes[6].create_client()
+    member.submit_file(announce_session(cluster, "growing", "2026-01"), FILE)
+    other_lanes = [{"lane": "DAL-LAX", "min": 400, "max": 5000}]
+    session_id = announce_session(cluster, "growing", "2026-02", other_lanes=other_lanes)
+    assert member.submit_file(session_id, FILE + b"DAL-LAX,2500\n").lane_count == 2
+
+
+def test_organizer_is_told_why_it_cannot_close_early(cluster):
+    with pytest.raises(InvalidInputError, match=r"too soon.*min_open_hours to 24"):
+        announce_session(cluster, "short", "2026-01", closes_at=time.time() + 3600)
+    with pytest.raises(ConflictError, match="min_open_hours"):
+        cluster.nodes[0].create_client().close_session(announce_session(cluster, "short", "2026-01"))
