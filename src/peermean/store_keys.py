@@ -76,3 +76,16 @@ _KEY_PATTERN = re.compile("(?:^|/)(?:" + "|".join(f"({pattern})" for pattern in 
 def get_record_kind(key: str) -> RecordKind:
     match = _KEY_PATTERN.search(key)
     return _KINDS[match.lastindex - 1] if match and match.lastindex else _DEFAULT_KIND
+
+
+_PRIVATE_PATTERN = re.compile(
+    "(?:roster/[^/]+/)?(?:submission|input-request|counted-versions/query|unshared-request)/"
+    "|lock/(?:summary|repeat-filter|exposure/set)/"
+    "|node/(?:checked-files|limit-readings|read-options|standing-notices|profit-sessions)/"
+    "|node/(?:exported-loads|exported-load-uses|pending-exports|submitted-exports)/"
+)
+
+
+def is_private_record(key: str) -> bool:
+    """Return whether the value can show this member's costs, so that `storage.encryption` covers it."""
+    return _PRIVATE_PATTERN.match(key) is not None

@@ -9,10 +9,12 @@ from pathlib import Path
 
 import pytest
 
+from peermean.api.config import load_config
 from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
 from peermean.errors import UnavailableError
 from peermean.files.options import ReadOptions
+from peermean.membership.identity import Identity
 from peermean.node.archive.archiver import Archiver
 from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.protocol.sessions.repeats import FILTER_PREFIX
@@ -51,6 +53,7 @@ def archive_sessions(cluster, node):
 
     async def run_archiver():
         store = Store(open_database(Path(node.state_directory)), on_corruption=pytest.fail)
+        store.load_secrets(Identity.load(load_config(Path(node.config_file)).key_file).store_secrets)
         values = {key: store.read(key) for key in store.list_keys("")}
         watcher = RosterWatcher(cluster.directory / "rosters")
         watcher.refresh()

@@ -92,6 +92,11 @@ class Identity:
         """Derives from the oldest seed, because factors that changed with each key could be averaged."""
         return compute_digest("noise secret", (self._seed, *self._retired_seeds)[-1])
 
+    @property
+    def store_secrets(self) -> list[bytes]:
+        """One per seed. The oldest is first and encrypts, so any backup of the key file opens the store."""
+        return [compute_digest("store secret", seed) for seed in (self._seed, *self._retired_seeds)[::-1]]
+
     @cached_property
     def exchange_key(self) -> bytes:
         """The public X25519 key."""

@@ -16,6 +16,9 @@ next one lists the key in `list_lost_keys`, and reads it as absent.
 
 `archive_values` moves values from the log into the archive, where they need no memory and no checkpoint. All
 methods cover both tiers. The log takes precedence, and has a tombstone for each deleted key of the archive.
+
+After `enable_encryption`, private values are encrypted in both tiers. Those of a lost key file count as lost,
+but stay stored, so they are readable again if the file returns.
 """
 
 import asyncio
@@ -25,7 +28,7 @@ import logging
 import math
 import time
 from bisect import bisect_left, insort
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from queue import SimpleQueue
@@ -38,6 +41,7 @@ from peermean.errors import ConflictError
 from peermean.storage.archive import Archive
 from peermean.storage.archive_file import ArchivedValue
 from peermean.storage.database import DATABASE_FILE_NAME, Database
+from peermean.storage.encryption import RecordCipher
 from peermean.storage.store_format import (
     GENERATION_KEY,
     LAST_CHARACTER,
@@ -50,10 +54,12 @@ from peermean.storage.store_format import (
     is_replaceable,
 )
 from peermean.storage.work_directories import remove_abandoned_directories
-from peermean.store_keys import get_record_kind
+from peermean.store_keys import get_record_kind, is_private_record
 
 NEW_MEMBER_KEY = "node/new-member"
 """Present from the creation of a member until its first roster. It tells a new disk from a lost one."""
+_ENCRYPTION_KEY_PREFIX = "store/encryption-key/"
+"""With the ID of each key that has encrypted values."""
 
 RETRY_DELAY_SECONDS = 1.0
 CHECKPOINT_DELAY_SECONDS = 30.0
@@ -101,6 +107,7 @@ class Store:
     """The storage methods of `protocol.host.Host`, over `database`. Create it inside the event loop."""
 
     def __init__(self, database: Database, on_corruption: Callable[[CorruptionError], None]) -> None:
+        self._cipher = RecordCipher()
         self.error: str | None = None
         self.write_count = 0
         """The number of calls that have changed a key."""
@@ -148,6 +155,24 @@ class Store:
         if self.has_recent_key(SALVAGED_KEY):
             self._recover_archived_values()
 
+    def load_secrets(self, secrets: Sequence[bytes]) -> None:
+        """Call it before the first read of a private value. `secrets` are those of `RecordCipher`."""
+        self._cipher = RecordCipher(secrets)
+        used_ids = {
+            key.removeprefix(_ENCRYPTION_KEY_PREFIX) for key in self.list_recent_keys(_ENCRYPTION_KEY_PREFIX)
+        }
+        if used_ids.difference(map(bytes.hex, self._cipher.key_ids)):
+            private_keys = filter(is_private_record, self.list_keys(""))
+            self._lost_keys.update([key for key in private_keys if self.read(key) is None])
+        if used_ids:
+            self.enable_encryption()
+
+    def enable_encryption(self) -> None:
+        """Encrypt the private values of later writes."""
+        self._cipher.is_enabled = True
+        if not self.has_recent_key(key := _ENCRYPTION_KEY_PREFIX + self._cipher.key_ids[0].hex()):
+            self.write(key, b"")
+
     def _recover_archived_values(self) -> None:
         """A salvaged log still lists values that a later pass has archived, and whose pages are reused.
 
@@ -173,7 +198,7 @@ class Store:
         if not self.has_recent_key(key):
             insort(self._keys, key)
             self._delete_recent_key(_TOMBSTONE_PREFIX + key)
-        self._queued.values[key], self._last_written_key = value, key
+        self._queued.values[key], self._last_written_key = self._cipher.encrypt_value(key, value), key
         self._start_checkpoint_timer()
 
     def delete_prefix(self, prefix: str) -> None:
@@ -182,7 +207,7 @@ class Store:
         keys = self._keys[key_range]
         self.write_count += bool(keys)
         self._queued.values.update(dict.fromkeys(keys))
-        self._lost_keys.difference_update(keys)
+        self._lost_keys.difference_update(keys, archived_keys)
         self._unchanged_keys.difference_update(keys)
         del self._keys[key_range]
         for key in sorted(archived_keys | self._moving_keys.intersection(keys)):
@@ -190,6 +215,9 @@ class Store:
         self._start_checkpoint_timer()
 
     def read(self, key: str) -> bytes | None:
+        return self._cipher.decrypt_value(key, self._read_stored_value(key))
+
+    def _read_stored_value(self, key: str) -> bytes | None:
         if key in self._lost_keys:
             return None
         for batch in (self._queued, self._committing):
@@ -266,12 +294,22 @@ class Store:
         is_durable = asyncio.Event()
         self.call_when_durable(is_durable.set)
         await is_durable.wait()
-        await self._run_on_worker(lambda: self.archive.commit_changes(changes))
+        await self._run_on_worker(lambda: self.archive.commit_changes(self._encrypt_changes(changes)))
         for key in self._unchanged_keys:
             self._delete_recent_key(key if key in values else _TOMBSTONE_PREFIX + key)
         self._moving_keys.difference_update(changes)
         self._unchanged_keys.clear()
         self.write(GENERATION_KEY, b"%d" % self.archive.generation)
+
+    def _encrypt_changes(
+        self, changes: Mapping[str, ArchivedValue | None]
+    ) -> dict[str, ArchivedValue | None]:
+        return {
+            key: ArchivedValue(self._cipher.encrypt_value(key, item.value, item.tables), session=item.session)
+            if item and item.value and self._cipher.encrypts_record(key)
+            else item
+            for key, item in changes.items()
+        }
 
     async def repair_archive(self, verifies_files: bool) -> None:
         """Diagnose the failed reads, and rebuild damaged files. Lost values are reported as by `read`."""

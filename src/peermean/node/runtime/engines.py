@@ -135,6 +135,7 @@ class EngineGroup(EngineSet):
         self.scheduler = Scheduler(self._flush_batches, store)
         self.scheduler.sources = self.polled_engines
         self.store = store
+        store.load_secrets(identity.store_secrets)
         self._solver = SolverWorker()
         self._versions_by_tag: dict[bytes, RosterEngine] = {}
         self._batchers: dict[bytes, Batcher] = {}
@@ -233,6 +234,8 @@ class EngineGroup(EngineSet):
             links = self.transport if roster.find_light_index(name) is None else self.transport.light_links
             links.send_frames(name, batches)
 
+        if roster.protocol.has_encrypted_store:
+            self.store.enable_encryption()
         batcher = self._batchers.setdefault(
             roster.roster_id, Batcher(roster, send_batches, self.scheduler.wake)
         )
