@@ -5,6 +5,7 @@ from functools import partial
 import numpy as np
 import pytest
 
+from peermean.cli.common import ExitCode
 from peermean.errors import NotFoundError
 from peermean.membership.policy import Policy
 from peermean.owner.passes.progress import Progress
@@ -109,6 +110,18 @@ def test_fetched_session_that_was_stopped_is_reported_as_stopped(members):
     wait_until(lambda: member.get_node().rosters[-1].version == 3 and member.get_node().ready)
     wait_until(lambda: member.fetch_earlier_results().sessions)
     assert member.get_prices(session_id).status == "stopped"
+
+
+def test_stopped_session_exports_its_starting_prices_only_on_request(members, tmp_path):
+    cluster, clients = members
+    session_id = run_first_pass(clients, "van", pass_count=2)
+    clients[0].cancel_session(wait_for_answers(clients[:-1], session_id))
+    arguments = "session", "prices", session_id, "--wait", "--config", cluster.nodes[1].config_file
+    for options in ([], ["--json"], ["-o", file := tmp_path / "prices.csv"]):
+        assert "only its starting prices" in run_command(*arguments, *options, expected_code=ExitCode.REFUSED)
+    assert not file.exists()
+    run_command(*arguments, "-o", file, "--allow-incomplete")
+    assert "A-B" in file.read_text()
 
 
 def test_passes_below_the_contributor_threshold_stop_without_a_step(tmp_path, monkeypatch):

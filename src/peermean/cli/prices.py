@@ -25,7 +25,7 @@ from peermean.cli.sessions import (
     resolve_session_id,
 )
 from peermean.client import Client, SessionRefusedError
-from peermean.errors import ConflictError
+from peermean.errors import ConflictError, UnavailableError
 from peermean.files.reports.export import export_tables
 
 
@@ -34,6 +34,9 @@ def show_prices(
     output_file: OutputOption = None,
     should_wait: Annotated[bool, typer.Option("--wait", help="Wait until the last pass has ended.")] = False,
     timeout_seconds: TimeoutOption = None,
+    allows_incomplete: Annotated[
+        bool, typer.Option("--allow-incomplete", help="Accept the prices of a stopped or stalled session.")
+    ] = False,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
     as_json: JsonOption = False,
 ) -> None:
@@ -48,15 +51,30 @@ def show_prices(
             report = client.get_prices(session_id)
     if report.status == "refused":
         raise SessionRefusedError(f"session {session_id} was refused: {report.reason}")
-    if output_file is not None:
+    is_incomplete = report.status in ("stopped", "stalled")
+    if output_file is None:
+        (print_json if as_json else _print_report)(report)
+    elif allows_incomplete or not is_incomplete:
         write_output(
             _export_report(report, "json" if as_json else output_file.suffix.lower()[1:]), output_file
         )
+    if not is_incomplete:
+        return
+    message = _describe_incomplete_report(report)
+    # A stalled session can continue, so showing its state is no failure.
+    if allows_incomplete or (report.status == "stalled" and output_file is None):
+        print(escape_text(f"warning: {message}"), file=sys.stderr)
     else:
-        (print_json if as_json else _print_report)(report)
-    if report.status in ("stopped", "stalled"):
-        warning = f"warning: only {len(report.passes)} of {report.pass_count} passes ran; {report.reason}"
-        print(escape_text(warning), file=sys.stderr)
+        error_class = SessionRefusedError if report.status == "stopped" else UnavailableError
+        raise error_class(f"{message}. To use these prices anyway, pass --allow-incomplete")
+
+
+def _describe_incomplete_report(report: PriceReport) -> str:
+    prices = "has only its starting prices" if len(report.passes) == 1 else "has no final prices"
+    return (
+        f"session {report.id} is {report.status}, and {prices}: only {len(report.passes)} of "
+        f"{report.pass_count} passes ran; {report.reason}"
+    )
 
 
 def _export_report(report: PriceReport, file_format: str) -> bytes:

@@ -63,8 +63,9 @@ _LEADING_COLUMNS = (
 )
 _COLUMN_DESCRIPTIONS = {
     "price_margin": "price_margin: without liars, the optimum of the members' true costs is this close in "
-    "about 95% of cases.",
-    "margin": "margin: without liars, the plain mean of the true costs is this close in about 95% of cases.",
+    "about 95% of cases. It says nothing about other carriers.",
+    "margin": "margin: without liars, the plain mean of these members' own costs is this close in about 95% "
+    "of cases. The market rate is often further away, because few carriers are a small sample.",
     "honest_lower": "honest_lower, honest_upper: with up to two liars on the lane, besides any lying light "
     "members, the mean of the honest contributors' true costs is certainly between them.",
     "liar_bound": "liar_bound: the most that two liars and any lying light members can have moved the mean.",

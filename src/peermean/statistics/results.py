@@ -33,7 +33,9 @@ WithheldReason = Literal[
 ]
 WITHHELD_DESCRIPTIONS: dict[WithheldReason, str] = {
     "too_few_contributors": "too few contributors",
-    "contributors_lost": "earlier contributors were absent or far outside the band",
+    "contributors_lost": (
+        "too few contributors: earlier ones omitted it at random, were absent, or were far outside the band"
+    ),
     "outside_band": "most costs were far outside the band, or outside the range",
     "too_many_contributors": "far more contributors than its vector was sized for",
     "exposing_coupling": "its coupling would expose a few contributors",
@@ -88,6 +90,7 @@ class LaneResult(msgspec.Struct, frozen=True, gc=False):
     margin: Figure = UNSET
     """Without liars, `mean ± margin` contains the plain mean of the true costs in about 95% of cases.
 
+    Those are the members' own costs. It ignores sampling error, so it is no interval for the market rate.
     This and the later fields are UNSET in the results of outcome formats 1 and 2.
     """
     liar_bound: Figure = UNSET
