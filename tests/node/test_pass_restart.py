@@ -23,6 +23,9 @@ class OrganizerSessions(StoredSessions):
     def list_unfinished_sessions(self):
         return [self.get_session(FIRST_ID)] if self.status == "open" else []
 
+    def is_session_open(self, session_id):
+        return self.status == "open"
+
     def lacks_own_sessions(self):
         return False
 

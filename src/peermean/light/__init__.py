@@ -1,4 +1,4 @@
-"""The short-lived process of a light member. It imports nothing that is specific to Linux.
+"""A light member's process: one command, or its app. It imports nothing that is specific to Linux.
 
 store         The state on its disk, and the `Host` of its engines.
 gateways      Its connections, and the queries on them.
@@ -6,7 +6,10 @@ rosters       Its verified roster versions.
 listing       The sessions on which enough gateways agree.
 state_copies  How it notices that its state is an old copy.
 process       One operation: its lock, event loop and engines.
-sessions      The owner's operations on sessions.
+session_queries, sessions, automatic_inputs
+              The owner's reads, its requests, and the automatic ones. Together they are its `MemberSessions`.
 rotation      The proposal of its new key.
-routes        Those operations under the paths of the HTTP API, for `Client`.
+handlers      The operations of the HTTP API.
+app_address   How a command finds the running app.
+routes        The transport of `Client`, which leads to the app or to `handlers`.
 """

@@ -1,77 +1,109 @@
-"""Serves the part of the HTTP API that a light member has, inside the process of its `Client`."""
+"""Passes the requests of a light member's `Client` to its running app, or else handles them in-process."""
 
 import re
+import ssl
 import time
 from collections.abc import Awaitable, Callable, Mapping
+from contextlib import AbstractAsyncContextManager, nullcontext
 from functools import partial
-from importlib.metadata import version
 from typing import TypeVar, cast
 
 import httpx
-import msgspec
 
 from peermean.api.config import NodeConfig
-from peermean.api.documents import (
-    SUBMISSION_MEDIA_TYPE,
-    NodeInfo,
-    RosterInfo,
-    SessionInfo,
-    SessionListQuery,
-    SubmissionReceipt,
-)
+from peermean.api.documents import SessionInfo, SubmissionReceipt
 from peermean.api.interruption import run_on_thread
-from peermean.api.proposals import ProposalRequest
-from peermean.api.request_age import REQUEST_AGE_HEADER, parse_request_age
-from peermean.errors import ForbiddenError, InvalidInputError, PeermeanError, UnavailableError
+from peermean.errors import NotFoundError, PeermeanError, UnavailableError
 from peermean.files.costs.approved_terms import Upload
-from peermean.files.options import ReadOptions, parse_option_pairs
-from peermean.files.reports.results import export_result
-from peermean.files.reports.templates import export_template
+from peermean.files.options import ReadOptions
+from peermean.light.app_address import AppAddress, find_running_app
+from peermean.light.automatic_inputs import AutomaticLightSessions
+from peermean.light.handlers import LightHandlers
 from peermean.light.process import LightProcess, run_operation
-from peermean.light.rotation import propose_rotation
-from peermean.light.sessions import LightSessions
-from peermean.protocol.sessions.outcome import render_result
+from peermean.owner.endpoints import ENDPOINTS, Endpoint
+from peermean.owner.requests import Request, Response
 
 POLL_INTERVAL_SECONDS = 2.0
 """Between two polls of a session for which the owner waits. Each one dials all gateways."""
-_SESSION_PATH = re.compile(r"/v1/sessions/([^/]+)(/[a-z]+)?")
 
 T = TypeVar("T")
 
 
-class LightTransport(httpx.BaseTransport):
-    """Each request runs on a thread of its own, because the caller may have a running event loop."""
+class _LocalRequest(Request):
+    """Create it before the wait for the store's lock, which is granted in no order."""
+
+    def __init__(self, session_id: str, request: httpx.Request) -> None:
+        super().__init__(session_id, request.url.params.multi_items(), request.headers)
+        self._body = request.read()
+
+    def receive_upload(self) -> AbstractAsyncContextManager[bytes]:
+        return nullcontext(self._body)
+
+    def check_connected(self) -> None:
+        """Do nothing: an interrupted call ends the whole operation."""
+
+
+class LightTransport(httpx.BaseTransport, httpx.AsyncBaseTransport):
+    """Each local request runs on a thread of its own, because the caller may have a running event loop."""
 
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
+        self._unused_tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        """By default, httpx would load the trusted certificates for each request to the app."""
         self._last_poll: tuple[float, SessionInfo] | None = None
         """The time of the next poll, and the state that the last one has returned."""
 
+    @property
+    def has_running_app(self) -> bool:
+        return find_running_app(self._config.state_directory) is not None
+
     def handle_request(self, request: httpx.Request) -> httpx.Response:
-        match, wait_seconds = _SESSION_PATH.fullmatch(request.url.path), request.url.params.get("wait", 0)
-        document: object
-        if match and (request.method, match[2]) == ("GET", None) and float(wait_seconds):
-            document = self._wait_for_session(request, match[1], time.monotonic() + float(wait_seconds))
+        if address := find_running_app(self._config.state_directory):
+            with httpx.HTTPTransport(verify=self._unused_tls_context) as transport:
+                (forwarded := transport.handle_request(_redirect_request(request, address))).read()
+            return forwarded
+        endpoint, session_id = _find_endpoint(request)
+        endpoint.check_query_names(request.url.params)
+        run_request = partial(self._run_request, endpoint.operation, session_id, request)
+        if endpoint.operation == "get_session" and (wait_seconds := float(request.url.params.get("wait", 0))):
+            result: object = self._wait_for_session(run_request, session_id, time.monotonic() + wait_seconds)
         else:
             self._last_poll = None
-            document = self._run_request(request)
-        content = document if isinstance(document, bytes) else msgspec.json.encode(document)
-        return httpx.Response(httpx.codes.OK, content=content)
+            result = run_request()
+        response = Response.from_result(result)
+        return httpx.Response(response.status, content=response.body, headers=response.headers)
+
+    async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
+        """Only the app takes concurrent requests. Without it, use `submit_files`."""
+        if (address := find_running_app(self._config.state_directory)) is None:
+            raise httpx.ConnectError("the app has ended")
+        async with httpx.AsyncHTTPTransport(verify=self._unused_tls_context) as transport:
+            await (
+                response := await transport.handle_async_request(_redirect_request(request, address))
+            ).aread()
+        return response
 
     def submit_files(
         self, files: Mapping[str, bytes], options: ReadOptions, allow_repeat: bool, headers: Mapping[str, str]
     ) -> dict[str, SubmissionReceipt | PeermeanError]:
         """Separate requests would lock the store in turn, and so share no entry."""
-        self._last_poll, start_time = None, _compute_start_time(headers)
+        self._last_poll, request = None, _LocalRequest("", httpx.Request("PUT", "/", headers=headers))
         uploads = [Upload(session_id, data, options) for session_id, data in files.items()]
         return self._run_operation(
-            lambda process: LightSessions(process).submit_inputs(uploads, allow_repeat, start_time)
+            lambda process: AutomaticLightSessions(process).submit_inputs(
+                uploads, allow_repeat, request.start_time
+            )
         )
 
-    def _run_request(self, request: httpx.Request) -> object:
-        operation = partial(_route_request, request, _compute_start_time(request.headers))
+    def _run_request(self, operation: str, session_id: str, request: httpx.Request) -> object:
+        local_request = _LocalRequest(session_id, request)
+
+        def handle_request(process: LightProcess) -> Awaitable[object]:
+            handlers = LightHandlers(process, AutomaticLightSessions(process), self._config)
+            return handlers.handle_request(operation, local_request)
+
         try:
-            return self._run_operation(operation, request.extensions["timeout"]["read"])
+            return self._run_operation(handle_request, request.extensions["timeout"]["read"])
         except TimeoutError as error:
             raise UnavailableError("the light member's request has timed out; retry") from error
 
@@ -81,7 +113,7 @@ class LightTransport(httpx.BaseTransport):
         return run_on_thread(partial(run_operation, self._config, operation), timeout_seconds)
 
     def _wait_for_session(
-        self, request: httpx.Request, session_id: str, deadline_seconds: float
+        self, poll_session: Callable[[], object], session_id: str, deadline_seconds: float
     ) -> SessionInfo:
         while True:
             if self._last_poll and self._last_poll[1].id == session_id:
@@ -90,81 +122,22 @@ class LightTransport(httpx.BaseTransport):
                     time.sleep(max(min(due_seconds, deadline_seconds) - time.monotonic(), 0))
                 if session.is_final or deadline_seconds < due_seconds:
                     return session
-            session = cast(SessionInfo, self._run_request(request))
+            session = cast(SessionInfo, poll_session())
             self._last_poll = time.monotonic() + POLL_INTERVAL_SECONDS, session
 
 
-def _compute_start_time(headers: Mapping[str, str]) -> int:
-    """Return Unix nanoseconds. Call it before the wait for the store's lock, which is granted in no order."""
-    return time.time_ns() - parse_request_age(headers.get(REQUEST_AGE_HEADER))
+def _redirect_request(request: httpx.Request, address: AppAddress) -> httpx.Request:
+    """With `no-cache`, the app asks the gateways as a command would, and does not use its last listing."""
+    request.url = request.url.copy_with(scheme="http", host="127.0.0.1", port=address.port)
+    request.headers["Host"] = request.url.netloc.decode()
+    request.headers.update({"Authorization": f"Bearer {address.token}", "Cache-Control": "no-cache"})
+    return request
 
 
-async def _route_request(request: httpx.Request, start_time: int, process: LightProcess) -> object:
-    match, parameters = _SESSION_PATH.fullmatch(request.url.path), request.url.params
-    session_id, route = (match[1], match[2] or "/") if match else ("", request.url.path)
-    pairs = [pair for pair in parameters.multi_items() if pair[0] != "allow_repeat"]
-    allow_repeat, file_format = parameters.get("allow_repeat") == "true", parameters.get("format")
-    sessions = LightSessions(process)
-    match request.method, route:
-        case "GET", "/v1/node":
-            return _describe_member(process)
-        case "GET", "/v1/sessions":
-            page = await sessions.list_sessions(query := _parse_list_query(parameters))
-            if query.id_prefix:  # A command only resolves an ID in this way.
-                return page
-            return msgspec.structs.replace(page, sessions=await sessions.verify_input_states(page.sessions))
-        case "GET", "/v1/exposure":
-            return sessions.build_exposure_report()
-        case "GET", "/" if float(parameters.get("wait", 0)):
-            return await sessions.get_session(session_id)
-        case "GET", "/":
-            return (await sessions.verify_input_states([await sessions.get_session(session_id)]))[0]
-        case "GET", "/spec":
-            spec = await sessions.get_spec(session_id)
-            defaults = {name: getattr(spec, name) for name in ("decimals", "statistics", "mode")}
-            return defaults | msgspec.to_builtins(spec, enc_hook=list)
-        case "GET", "/template":
-            return export_template(await sessions.get_spec(session_id), file_format)
-        case "PUT", "/input":
-            is_encoded = request.headers["Content-Type"] == SUBMISSION_MEDIA_TYPE
-            upload = Upload(session_id, request.read(), parse_option_pairs(pairs), is_encoded)
-            return await sessions.submit_input(upload, allow_repeat, start_time)
-        case "POST", "/preview":
-            upload = Upload(session_id, request.read(), parse_option_pairs(pairs), is_dry_run=True)
-            return await sessions.preview_file(upload, allow_repeat)
-        case "DELETE", "/input":
-            return await sessions.withdraw_input(session_id, start_time)
-        case "GET", "/outcome":
-            return (await sessions.get_outcome(session_id))[1]
-        case "GET", "/result":
-            result = render_result(*await sessions.get_outcome(session_id))
-            is_json = file_format in (None, "json")
-            return result if is_json else export_result(msgspec.json.decode(result), file_format)
-        case "POST", "/v1/roster/proposals":
-            return await propose_rotation(process, msgspec.json.decode(request.read(), type=ProposalRequest))
-        case "GET", "/contribution":
-            return await sessions.compute_contribution(session_id)
-    raise ForbiddenError(
-        f"{process.identity.name} is a light member, and {request.method} {request.url.path} needs a node"
-    )
-
-
-def _parse_list_query(parameters: httpx.QueryParams) -> SessionListQuery:
-    try:
-        return msgspec.convert(dict(parameters), SessionListQuery, strict=False)
-    except msgspec.ValidationError as error:
-        raise InvalidInputError(f"invalid query parameter: {error}") from error
-
-
-def _describe_member(process: LightProcess) -> NodeInfo:
-    roster = process.rosters.latest
-    return NodeInfo(
-        name=process.identity.name,
-        version=version("peermean"),
-        ready=True,
-        is_organizer=False,
-        storage_error=None,
-        warnings=[],
-        rosters=[RosterInfo(roster.version, roster.roster_id.hex(), roster.member_count)],
-        neighbors={},
-    )
+def _find_endpoint(request: httpx.Request) -> tuple[Endpoint, str]:
+    """Also return the ID in the path, or an empty one."""
+    for endpoint in ENDPOINTS:
+        match = re.fullmatch(endpoint.path.replace("{id}", "([^/]+)"), request.url.path)
+        if match and endpoint.method == request.method:
+            return endpoint, "".join(match.groups())
+    raise NotFoundError(f"{request.method} {request.url.path}: Not Found")

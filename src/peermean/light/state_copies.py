@@ -32,7 +32,8 @@ _logger = logging.getLogger(__name__)
 
 async def check_state_copies(store: LightStore, gateways: Gateways, rosters: LightRosters) -> None:
     """Mark `store` as incomplete if a node has a foreign token, or too few of the earlier gateways answer."""
-    token, groups = _read_token(store), await _poll_tokens(store, gateways, rosters, None)
+    groups = await _poll_tokens(store, gateways, rosters, None)
+    token = _read_token(store)  # A concurrent request may have left a later one during the poll.
     foreign_count = max(sum(_is_foreign(token, item) for item in replies) for replies in groups)
     if foreign_count or any(len(replies) <= FAULT_BOUND for replies in groups[1:]):
         store.delete_prefix(COMPLETE_KEY)
@@ -51,6 +52,11 @@ async def record_request(store: LightStore, gateways: Gateways, rosters: LightRo
     store.commit()
     await _poll_tokens(store, gateways, rosters, token)
     store.write(_GATEWAYS_KEY, _encode_names(rosters.list_gateways()))
+
+
+def read_store_id(store: LightStore) -> bytes:
+    """It changes whenever the store notices a copy. Before the first request, each call returns another."""
+    return _read_token(store).store_id
 
 
 async def _poll_tokens(

@@ -53,6 +53,11 @@ class LightStore:
         statement = f"SELECT key FROM records WHERE {_PREFIX_RANGE} ORDER BY key"
         return [key for (key,) in self._connection.execute(statement, (prefix,))]
 
+    list_recent_keys = list_keys
+
+    def list_lost_keys(self, prefix: str) -> list[str]:
+        return []
+
     def write(self, key: str, value: bytes) -> None:
         self._connection.execute("INSERT OR REPLACE INTO records VALUES (?, ?)", (key, value))
 

@@ -41,6 +41,10 @@ class UnsettledRequests:
     def record_start(self, session_id: str, start_time: int) -> None:
         self._update_request(session_id, start_time=start_time)
 
+    def record_automatic_request(self, session_id: str) -> None:
+        """It has no start time, because it overtakes no manual request."""
+        self._update_request(session_id)
+
     def record_commit(self, session_id: str) -> None:
         self._update_request(session_id, may_be_outdated=False)
 

@@ -1,5 +1,6 @@
 """A request of the HTTP API, whether it has arrived on a socket or from a `Client` in this process."""
 
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Mapping
 from contextlib import AbstractAsyncContextManager
@@ -9,6 +10,7 @@ from typing import NamedTuple, Self, TypeVar
 import msgspec
 
 from peermean.api.documents import SubmissionQuery
+from peermean.api.request_age import REQUEST_AGE_HEADER, parse_request_age
 from peermean.errors import InvalidInputError
 from peermean.files.options import ReadOptions, parse_option_pairs
 
@@ -36,6 +38,12 @@ class Request(ABC):
         self.session_id = session_id
         self.query_pairs = list(query_pairs)
         self.headers = headers
+        self._arrival_time = time.time_ns()
+
+    @property
+    def start_time(self) -> int:
+        """When the client's command began, in Unix nanoseconds. A node has better bounds from its kernel."""
+        return self._arrival_time - parse_request_age(self.headers.get(REQUEST_AGE_HEADER))
 
     @abstractmethod
     def receive_upload(self) -> AbstractAsyncContextManager[bytes]:

@@ -5,7 +5,6 @@ All are derived from the node's sessions on every run, so a restart neither repe
 
 import asyncio
 import contextlib
-import logging
 import time
 from collections.abc import Callable, Coroutine, Iterable
 from datetime import UTC, datetime
@@ -24,6 +23,7 @@ from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
 from peermean.node.runtime.guarded_tasks import run_guarded
+from peermean.owner.automation.actions import ActionRunner
 from peermean.owner.automation.export_store import ExportStore
 from peermean.owner.automation.file_access import FileAccess
 from peermean.owner.automation.standing import MissingExportError, StandingSubmitter, get_action_name
@@ -34,14 +34,9 @@ _FAST_CLOCK_MESSAGE = (
     "it is skipped, because closes_at has passed on this node's clock, which is fast; synchronize the clock"
 )
 
-logger = logging.getLogger(__name__)
 
-
-class Automation:
-    """`errors` describes each action that is due and has failed, or that did not submit a file as it is.
-
-    Show an error only through `private_text.render_message`.
-    """
+class Automation(ActionRunner):
+    """`errors` describes each action that is due and has failed, or that did not submit a file as it is."""
 
     def __init__(
         self,
@@ -53,14 +48,13 @@ class Automation:
         alerts: AlertMonitor,
         clock: ClockMonitor,
     ) -> None:
-        self.errors: dict[str, str] = {}
+        super().__init__(lambda name, action: run_guarded(engines.scheduler.guard, action, ("action", name)))
         self._config = config
         self._engines = engines
         self._sessions = sessions
         self._schedules = schedules
         self._alerts = alerts
         self._clock = clock
-        self._previous_errors: dict[str, str] = {}
         self._standing = StandingSubmitter(config.standing_submissions, sessions, exports)
         sessions.manual_input_listeners.append(exports.mark_overridden)
         self._resubmitter = Resubmitter(
@@ -74,7 +68,6 @@ class Automation:
 
         An announcement can wait long for neighbors, so announcements run in a task that outlasts the call.
         """
-        self._previous_errors = dict(self.errors)
         actions: dict[str, Callable[[], Coroutine[Any, Any, None]]] = {}
         for rule in self._config.recurring_sessions if can_announce else ():
             name = f"recurring session {rule.spec_file} (every {rule.every}, {rule.open_hours:g} hours)"
@@ -96,7 +89,7 @@ class Automation:
             for session_id, lost_id in (self._resubmitter.list_due_sessions() if can_announce else ())
         }
         due_names = {*actions, *resubmissions, *(get_action_name(session.id) for session in sessions)}
-        self.errors = {name: error for name, error in self.errors.items() if name in due_names}
+        self.start_round(due_names)
         self.errors |= self._standing.list_notices()
         if actions and (self._announcement_task is None or self._announcement_task.done()):
             self._announcement_task = asyncio.create_task(self._run_actions(actions.items()))
@@ -107,7 +100,7 @@ class Automation:
             self._alerts.record_failure(session.id, STANDING_FAILURE_REASON)
         for session_id, action in self._standing.schedule_actions(sessions):
             is_expected = partial(self._is_expected_wait, session_id)
-            error = await self._run_action(get_action_name(session_id), action(), is_expected)
+            error = await self.run_action(get_action_name(session_id), action(), is_expected)
             if error is None or is_expected(error):
                 self._alerts.clear_failure(session_id, STANDING_FAILURE_REASON)
             else:
@@ -148,30 +141,7 @@ class Automation:
         self, actions: Iterable[tuple[str, Callable[[], Coroutine[Any, Any, None]]]]
     ) -> None:
         for name, action in actions:
-            await self._run_action(name, action())
-
-    async def _run_action(
-        self,
-        name: str,
-        action: Coroutine[Any, Any, None],
-        is_expected: Callable[[Exception], bool] = lambda error: False,
-    ) -> Exception | None:
-        """Return the error of a failed `action`. One that `is_expected` is not logged."""
-        try:
-            await run_guarded(self._engines.scheduler.guard, action, ("action", name))
-            self.errors.pop(name, None)
-        except (PeermeanError, OSError) as error:
-            self.errors[name] = f"{name}: {error}"
-            if self._previous_errors.get(name) != self.errors[name] and not is_expected(error):
-                # The message can quote a cost, so it goes to the API and not to the log.
-                logger.warning("automatic action failed; see `peermean node status`", extra={"action": name})
-            return error
-        except Exception as error:  # The other actions must still run.
-            self.errors[name] = f"{name}: internal error; see the node's log"
-            if self._previous_errors.get(name) != self.errors[name]:
-                logger.exception("automatic action failed", extra={"action": name})
-            return error
-        return None
+            await self.run_action(name, action())
 
     async def _announce_period(self, rule: RecurringSession | Schedule) -> None:
         """A period gets one session, also if that one is refused or cancelled."""

@@ -9,6 +9,8 @@ from peermean.files.options import ReadOptions
 from peermean.owner.automation.standing_notices import NoticeStore
 from peermean.owner.sessions import MemberSessions
 from peermean.protocol.sessions.exposure import StandingRequest
+from peermean.statistics.projection import find_unchanged_lanes, project_submission
+from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.statistics.submission import Submission
 
@@ -21,6 +23,13 @@ class AutomaticInput(NamedTuple):
     max_repeats: int | None
     on_stored: Callable[[Submission], None] = lambda _: None
     """It gets the input on the session's lanes. Its writes commit atomically with that."""
+
+    def project_input(self, spec: SessionSpec) -> tuple[ParsedFile, StandingRequest, int]:
+        """Return the input on the lanes of `spec`, its request, and the number of unapproved lanes."""
+        submission, indexes = self.parsed.submission, find_unchanged_lanes(self.approved, spec)
+        standing = StandingRequest(summarize_submission(self.approved, submission), self.max_repeats)
+        parsed = ParsedFile(project_submission(submission, indexes), self.parsed.report)
+        return parsed, standing, int((indexes < 0).sum())
 
 
 class FileParser(Protocol):
@@ -45,6 +54,8 @@ class AutomaticSessions(MemberSessions, Protocol):
 
     def accepts_automatic_input(self, session_id: str) -> bool:
         """See `SubmissionStore.accepts_automatic_input`."""
+
+    def is_session_open(self, session_id: str) -> bool: ...
 
     def is_withdrawn(self, session_id: str) -> bool: ...
 
