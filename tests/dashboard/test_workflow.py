@@ -223,7 +223,7 @@ def test_rejection_after_the_close_stays_beside_the_result(page, clients):
 
     page.route("**/input*", close_before_upload)
     click_button(page, "Submit")
-    expect(get_rows(page, "Lanes").last).to_contain_text("1,357.00")
+    expect(get_rows(page, "Lanes").first).to_contain_text("1,357.00")
     expect(page.locator("main .error")).to_contain_text(
         "corrected.csv was not submitted. Your earlier submission still counts. "
         "Session late · 2027-01 is closed"

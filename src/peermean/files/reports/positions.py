@@ -10,7 +10,8 @@ from peermean.statistics.results import WITHHELD_DESCRIPTIONS, WithheldReason
 
 BOUND_DESCRIPTIONS = {
     "margin": "Without liars, the figure of the contributors' own true costs is this close in about 95% of "
-    "cases. It is not the distance to the rate of the whole market, which can be much larger.",
+    "cases. It is not the distance to the rate of the whole market, which is often further away, because a "
+    "few carriers are a small sample.",
     "tolerance": "The largest numerical error.",
     "influence": "The most that one member can have moved the figure.",
     "liar_bound": "The most that two liars and any lying light members can have moved the figure.",

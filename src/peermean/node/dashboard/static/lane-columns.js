@@ -11,7 +11,7 @@ import {
   formatPercent,
 } from "./dom.js";
 
-const FULL_BAR_PERCENT = 40;
+const FULL_BAR_PERCENT = 20;
 
 export function formatBenchmarkName(statistic) {
   return { mean: "Market", price: "Joint price" }[statistic] ?? `Market ${statistic.replaceAll("_", " ")}`;

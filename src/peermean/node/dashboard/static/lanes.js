@@ -27,6 +27,12 @@ function createAttributeFilters(lanes, onchange) {
 }
 
 /** `getQuery()` returns the parameters of the workbook for the table as it is shown. */
+function createExportButton(session, getQuery, showsOwnCosts, output) {
+  const title = showsOwnCosts && "Confidential: the workbook has your costs";
+  const downloadWorkbook = () => downloadFile(session, "position", "xlsx", getQuery());
+  return createActionButton("Export to Excel", output, downloadWorkbook, { class: "primary trailing", title });
+}
+
 function createDownloads(session, getQuery, showsOwnCosts) {
   const output = createElement("div");
   const createButton = (label, name, download) =>
@@ -35,12 +41,7 @@ function createDownloads(session, getQuery, showsOwnCosts) {
     createButton(format, format, () => downloadFile(session, "result", format, { format }));
   const getReportQuery = () => ({ format: "xlsx", statistic: getQuery().statistic });
   const createCaption = (text) => createElement("span", { class: "muted caption" }, text);
-  const downloadWorkbook = () => downloadFile(session, "position", "xlsx", getQuery());
   return [
-    createToolbar(
-      createActionButton("Export to Excel", output, downloadWorkbook, { class: "primary" }),
-      showsOwnCosts && createCaption("Confidential: it has your costs."),
-    ),
     createElement(
       "details",
       {},
@@ -92,14 +93,16 @@ export function createLanesCard(session, spec, result, statisticSelect, selectLa
     renderTable();
   }
 
+  const getQuery = () => ({ statistic: comparison.statistic, bounds: boundsCheckbox.checked });
+  const output = createElement("div");
   const toolbar = createToolbar(
     searchInput,
     statisticSelect.length > 1 && statisticSelect,
     attributeFilters,
     showsOwnCosts && createElement("label", {}, ownLanesCheckbox, " Only my lanes"),
     createElement("label", {}, boundsCheckbox, " Show bounds"),
+    createExportButton(session, getQuery, showsOwnCosts, output),
   );
-  const getQuery = () => ({ statistic: comparison.statistic, bounds: boundsCheckbox.checked });
   const downloads = createDownloads(session, getQuery, showsOwnCosts);
-  return { element: createCard("Lanes", toolbar, table.element, downloads), showComparison };
+  return { element: createCard("Lanes", toolbar, output, table.element, downloads), showComparison };
 }

@@ -19,7 +19,7 @@ const ZIP_PREFIX_LENGTH = 3;
 
 function createValueColumns({ previous_period: previousPeriod }, period) {
   const createFormatter = (tag) => (value, row) => {
-    const text = value ?? "none";
+    const text = value ?? "not listed";
     return previousPeriod !== null && row.old !== row.new ? createElement(tag, {}, text) : text;
   };
   return [
@@ -39,6 +39,10 @@ function createChangeTable({ changes }, valueColumns) {
   return new PagedTable(columns, changes, PAGE_SIZE).element;
 }
 
+function formatLocation(location) {
+  return /^\d{3}$/.test(location) ? `${location}xx` : location;
+}
+
 /** A location of three digits stands for every ZIP code that starts with them. */
 function searchMarkets(markets, query) {
   const matches = searchRows(markets, query, (row) => [row.location, row.old, row.new]);
@@ -47,7 +51,7 @@ function searchMarkets(markets, query) {
 }
 
 function createMarketTable({ markets, previous_period: previousPeriod }, valueColumns) {
-  const columns = [{ title: "ZIP code or town", key: "location", isText: true }, ...valueColumns];
+  const columns = [{ title: "ZIP code or town", key: "location", isText: true, format: formatLocation }, ...valueColumns];
   const table = new PagedTable(columns, markets, PAGE_SIZE, { hasSearch: false });
   const oninput = ({ target }) => table.setRows(searchMarkets(markets, target.value));
   const changeCount = markets.filter((row) => row.old !== row.new).length;
@@ -65,10 +69,11 @@ function createMarketTable({ markets, previous_period: previousPeriod }, valueCo
   );
 }
 
-function describeReview({ previous_period: previousPeriod, changes }) {
-  if (previousPeriod === null) return "These are the terms that the organizer has set.";
-  const count = changes.length > 0 ? formatCount(changes.length, "term") : "no other term";
-  return `The organizer has changed ${count} since you submitted for ${previousPeriod}.`;
+function describeReview({ previous_period: previousPeriod, changes, markets }) {
+  const hasChanges = changes.length > 0 || markets.some((row) => row.old !== row.new);
+  if (previousPeriod === null || !hasChanges) return "Check what the organizer has set, before your costs are read under it.";
+  const subject = changes.length > 0 ? formatCount(changes.length, "term") : "the markets";
+  return `The organizer has changed ${subject} since you submitted for ${previousPeriod}.`;
 }
 
 /**
@@ -89,12 +94,14 @@ export async function createTermsCard(session, onApprove) {
 
   function createReview() {
     const valueColumns = createValueColumns(review, session.period);
+    const changeTable = review.changes.length > 0 && createChangeTable(review, valueColumns);
+    const marketTable = review.markets.length > 0 && createMarketTable(review, valueColumns);
+    const isOnlyForMarkets = review.previous_period === null && !review.are_markets_approved;
     const card = createCard(
       "Review the terms",
       createElement("p", {}, describeReview(review)),
       reasonContainer,
-      review.changes.length > 0 && createChangeTable(review, valueColumns),
-      review.markets.length > 0 && createMarketTable(review, valueColumns),
+      isOnlyForMarkets ? [marketTable, createElement("details", {}, createElement("summary", {}, "All other terms"), changeTable)] : [changeTable, marketTable],
       createToolbar(
         createActionButton("Approve these terms", output, approveTerms, { class: "primary" }),
         createElement("small", {}, "An organizer that changes terms again and again can narrow down your costs."),
