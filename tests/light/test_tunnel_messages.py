@@ -1,7 +1,6 @@
 """A light member's tunnels need few messages, and still recover the replies that gateways drop."""
 
 from collections import Counter
-from functools import partial
 
 import pytest
 
@@ -15,7 +14,7 @@ from peermean.protocol.delivery.tunnel import (
 from peermean.protocol.entry.frames import Receipt, RegisterReply
 from peermean.protocol.services import Services
 from peermean.testing.light_network import LightSimulation
-from peermean.testing.resources import Resources, Uplink
+from peermean.testing.resources import Resources
 
 MEMBER_COUNT = 40
 LIGHT_MEMBER = MEMBER_COUNT
@@ -71,8 +70,6 @@ def test_late_replies_are_resent_although_their_requests_were_acknowledged(monke
 def test_segments_that_wait_for_a_slow_uplink_are_not_resent():
     resources = Resources(uplink_bits_per_second=8 * MIN_UPLINK_BYTES_PER_SECOND)
     network = LightSimulation(MEMBER_COUNT, 1, seed=1, resources=resources)
-    on_sent = partial(network._propagate_frame, LIGHT_MEMBER)
-    network._uplinks.append(Uplink(network.call_later, resources.uplink_bits_per_second, on_sent))
     network.open_light_session(LIGHT_MEMBER, network.open_session("1", []))
     tunnel, sent_sizes, received = network.get_light_engine(LIGHT_MEMBER).services.tunnel, [], []
     network.frame_listeners.append(

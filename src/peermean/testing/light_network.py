@@ -15,6 +15,7 @@ from peermean.statistics.spec import decode_spec
 from peermean.statistics.submission import Submission
 from peermean.testing.freight import Market, generate_market
 from peermean.testing.input_call import InputCall
+from peermean.testing.resources import Uplink
 from peermean.testing.simulated_node import SimulatedNode
 from peermean.testing.simulator import Simulation, override_protocol
 
@@ -41,6 +42,15 @@ class LightSimulation(Simulation):
         self.nodes += [
             SimulatedNode(self, member, cast(Any, LightEngine), None) for member in self.light_members
         ]
+        if rate := self.resources.uplink_bits_per_second:
+            self._uplinks += [self._create_uplink(member, rate) for member in self.light_members]
+
+    def set_uplink(self, member: int, bits_per_second: float) -> None:
+        """Replace the idle uplink of `member`. `resources` must have a rate."""
+        self._uplinks[member] = self._create_uplink(member, bits_per_second)
+
+    def _create_uplink(self, member: int, bits_per_second: float) -> Uplink:
+        return Uplink(self.call_later, bits_per_second, partial(self._propagate_frame, member))
 
     def get_light_engine(self, member: int) -> LightEngine:
         return cast(LightEngine, self.nodes[member].engine)
@@ -60,6 +70,9 @@ class LightSimulation(Simulation):
     def start_process(self, member: int, session_id: str) -> SessionRecord:
         """Start the light `member`, with the announcement from the organizer."""
         self.restart(member)
+        return self._add_announcement(member, session_id)
+
+    def _add_announcement(self, member: int, session_id: str) -> SessionRecord:
         registry = self.nodes[0].engine.lifecycle.registry
         record = registry.read_required_record(bytes.fromhex(session_id))
         return self.get_light_engine(member).add_announcement(
@@ -68,13 +81,18 @@ class LightSimulation(Simulation):
 
     def open_light_session(self, member: int, session_id: str) -> SessionRecord:
         """Start the light `member`, and wait until it can deal."""
-        record, engine = self.start_process(member, session_id), self.get_light_engine(member)
-        lifecycle = self.nodes[0].engine.lifecycle
-        build_proof = partial(build_admission_proof, self.roster, lifecycle, record.session_id)
-        self.run_until(build_proof)
-        engine.open_session(record, cast(Any, build_proof()))
+        return self.open_light_sessions(member, [session_id])[0]
+
+    def open_light_sessions(self, member: int, session_ids: Iterable[str]) -> list[SessionRecord]:
+        self.restart(member)
+        engine, lifecycle = self.get_light_engine(member), self.nodes[0].engine.lifecycle
+        records = [self._add_announcement(member, session_id) for session_id in session_ids]
+        for record in records:
+            build_proof = partial(build_admission_proof, self.roster, lifecycle, record.session_id)
+            self.run_until(build_proof)
+            engine.open_session(record, cast(Any, build_proof()))
         self.run_until(lambda: engine.is_ready)
-        return record
+        return records
 
     def start_light_request(self, member: int, session_id: str, submission: Submission | None) -> InputCall:
         """Submit, or withdraw if `submission` is None. The process ends with the answer."""
