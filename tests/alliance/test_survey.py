@@ -6,9 +6,11 @@ import signal
 import socket
 import subprocess
 from importlib.metadata import version
+from pathlib import Path
 
 import pytest
 
+from peermean.alliance.diagnosis import diagnose_member
 from peermean.alliance.survey import MAX_CONCURRENT_PROBES, MemberStatus, compute_margins, probe_members
 from peermean.cli.common import ExitCode
 from peermean.membership.identity import Identity
@@ -65,6 +67,22 @@ def test_every_diagnostic_names_the_stopped_members_of_a_delayed_session(tmp_pat
         assert "alliance status" in run_command("session", "status", session_id, "--config", node.config_file)
         cluster.start()
         finish_session(clients, session_id, market)
+
+
+def test_idle_node_and_doctor_say_that_too_many_nodes_are_off_for_an_acknowledgement(tmp_path):
+    def list_warnings():
+        return [warning for warning in client.get_node().warnings if "cannot be acknowledged" in warning]
+
+    with run_cluster(tmp_path, node_count=16) as cluster:
+        node, client = cluster.nodes[0], cluster.nodes[0].create_client()
+        stopped_nodes = [item for item in cluster.nodes if item.name in node.neighbors][:6]
+        kill_nodes(stopped_nodes)
+        (warning,) = wait_until(list_warnings)
+        assert all(item.name in warning for item in stopped_nodes)
+        findings = diagnose_member(Path(node.config_file), timeout_seconds=5)
+        assert "no-quorum" in {finding.code for finding in findings}
+        cluster.start()
+        wait_until(lambda: not list_warnings())
 
 
 def test_diagnostics_do_not_count_holders_that_have_lost_the_shares_of_an_open_session(tmp_path):

@@ -101,6 +101,7 @@ def diagnose_member(
     findings.append(check_membership(roster, member.identity))
     if roster is not None and is_listed(roster, member.identity):
         findings += describe_risks(roster)
+        probes_all_members |= "down" in neighbor_health.values()  # Only they can show a missing quorum.
         linked = request_linked_members(member, timeout_seconds) if probes_all_members else None
         findings += asyncio.run(
             check_peers(roster, member.identity, timeout_seconds, linked, neighbor_health, abstentions)

@@ -23,6 +23,7 @@ from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.monitoring.delay_log import DelayLog
 from peermean.node.monitoring.forgotten_results import ForgottenResultMonitor
 from peermean.node.monitoring.protocol_monitor import ProtocolMonitor
+from peermean.node.monitoring.quorum_monitor import QuorumMonitor
 from peermean.node.owner.earlier_results import EarlierResultExchange
 from peermean.node.owner.proposals import list_veto_warnings
 from peermean.node.owner.sessions import SessionService
@@ -85,6 +86,7 @@ class Node:
         self.engines.transport.is_node_ready = lambda: self.get_health().status == "ready"
         self.clock = ClockMonitor(self.engines)
         self.protocols = ProtocolMonitor(self.engines, self.clock)
+        self.quorums = QuorumMonitor(self.engines, self.clock)
         self._forgotten_results = ForgottenResultMonitor()
         self.alerts = AlertMonitor(self.engines, self.sessions, self.clock, config.closing_alert_hours)
         self.delays = DelayLog(self.engines, self.store)
@@ -198,7 +200,7 @@ class Node:
         errors = [self._archiver.error, *(webhook.error for webhook in self.webhooks)]
         if current:
             errors += [current.engine.describe_stall(), current.engine.owner.describe_open_disk_check()]
-        errors += [self.clock.describe_wrong_clock(), *self.passes.errors.values()]
+        errors += [self.quorums.warning, self.clock.describe_wrong_clock(), *self.passes.errors.values()]
         # A standing input's stored notice can equal the error of its latest pass.
         messages = (render_message(text, shows_own_costs) for text in self._automation.errors.values())
         failures = list(dict.fromkeys(messages))

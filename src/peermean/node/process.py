@@ -231,6 +231,7 @@ class _Supervisor:
             "archiver": node.run_archiver,
             "later passes": node.passes.run,
             "clock monitor": node.clock.run,
+            "quorum monitor": node.quorums.run,
             "protocol monitor": node.protocols.run,
             "earlier roster versions": node.sessions.periods.earlier_versions.run,
             "later roster versions": RosterFetcher(node.identity, node.engines).run,

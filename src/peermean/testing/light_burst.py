@@ -24,7 +24,7 @@ class BurstReport:
 
 
 def announce_sessions(network: LightSimulation, session_count: int, lane_count: int, **fields: Any) -> None:
-    """Add sessions of new topics to `network.markets`, and wait until all live nodes have their lane masks."""
+    """Add new sessions to `network.markets`, and wait until the live nodes have their lane masks."""
     for index in range(session_count):
         market = generate_market(len(network.nodes), lane_count, network.random.getrandbits(32), True)
         document = market.get_spec_document(f"topic-{index}", "1", **fields)
@@ -36,7 +36,9 @@ def announce_sessions(network: LightSimulation, session_count: int, lane_count: 
         network.run_until(partial(_has_lane_masks, entry.lane_masks), 600, 0.2)
 
 
-def run_burst(network: LightSimulation, members: Collection[int], timeout_seconds: float = 600) -> BurstReport:
+def run_burst(
+    network: LightSimulation, members: Collection[int], timeout_seconds: float = 600
+) -> BurstReport:
     """Submit to all sessions of `network.markets`. Raise the first error of a request."""
     light_records = {
         member: network.open_light_sessions(member, network.markets)
