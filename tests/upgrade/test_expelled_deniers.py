@@ -70,7 +70,7 @@ def test_slot_of_release_0_4_ends_once_the_absent_member_is_expelled(release, st
 
 @pytest.mark.parametrize("absent_member", [ORGANIZER, 3])
 def test_session_of_release_0_2_ends_once_the_absent_member_is_expelled(absent_member):
-    session = create_stored_session(Simulation(len(MEMBERS), seed=1))
+    session = create_stored_session(Simulation(len(MEMBERS), seed=1, protocol_version=6))
     store_released_close(session, version=2, locked_members=MEMBERS)
     assert_expulsion_ends_sessions(
         [node.disk for node in session.simulation.nodes], [session.id], absent_member
@@ -80,7 +80,7 @@ def test_session_of_release_0_2_ends_once_the_absent_member_is_expelled(absent_m
 @pytest.mark.parametrize("is_expelled_first", [False, True])
 def test_expulsion_refuses_no_session_whose_outcome_a_denier_has_taken(is_expelled_first):
     """The collector asks for denials early or withholds them, and two cheaters show the outcome."""
-    session, denier = create_stored_session(Simulation(len(MEMBERS), seed=1)), 2
+    session, denier = create_stored_session(Simulation(len(MEMBERS), seed=1, protocol_version=6)), 2
     store_released_close(session, version=2, locked_members=MEMBERS)
     neighbors = [item for item in session.simulation.roster.neighbors[denier] if item != ORGANIZER]
     sources, session_id = neighbors[: FAULT_BOUND + 1], bytes.fromhex(session.id)

@@ -52,7 +52,7 @@ def store_released_close(session, version, locked_members=(), lock_value=(0, Non
 @pytest.mark.parametrize(("version", "locked_members"), [(1, ()), (2, ()), (2, MEMBERS)])
 def test_session_without_a_manifest_finishes_even_without_its_organizer(version, locked_members, monkeypatch):
     monkeypatch.setattr(migration_barrier, "MAX_MIGRATION_SECONDS", migration_barrier.MIN_ABSENCE_SECONDS)
-    simulation = Simulation(len(MEMBERS), seed=1)
+    simulation = Simulation(len(MEMBERS), seed=1, protocol_version=6)
     session = create_stored_session(simulation)
     store_released_close(session, version, locked_members, lock_value=(0, (3, ())))
     for member in MEMBERS[1:]:
@@ -61,7 +61,7 @@ def test_session_without_a_manifest_finishes_even_without_its_organizer(version,
 
 
 def restart_with_half_opened_session(version=2, absent_members=()):
-    simulation = Simulation(len(MEMBERS), seed=1)
+    simulation = Simulation(len(MEMBERS), seed=1, protocol_version=6)
     session = create_stored_session(simulation, dense=True)
     store_released_close(session, version, MEMBERS[simulation.roster.quorum - 1 :])
     simulation.nodes[1].disk = {}
@@ -212,7 +212,7 @@ def test_member_that_lost_its_denial_takes_no_outcome_from_a_cheating_organizer(
 
 
 def test_organizer_cannot_lock_a_period_by_cancelling_an_ordinary_session_as_half_opened():
-    simulation = Simulation(len(MEMBERS), seed=1)
+    simulation = Simulation(len(MEMBERS), seed=1, protocol_version=6)
     session = FreightSession(simulation)
     cancellation = sign_cancellation(session, MEMBERS)
     for node in simulation.nodes[1:]:
@@ -224,7 +224,7 @@ def test_organizer_cannot_lock_a_period_by_cancelling_an_ordinary_session_as_hal
 
 
 def test_session_with_a_decided_cancellation_gets_no_result_while_its_organizer_is_away():
-    simulation = Simulation(len(MEMBERS), seed=1)
+    simulation = Simulation(len(MEMBERS), seed=1, protocol_version=6)
     session = create_stored_session(simulation)
     cancellation = (9, bytes.fromhex(session.id), 0, b"", False, bytes(64), True)
     store_released_close(session, 2, MEMBERS, lock_value=(0, (len(MEMBERS), [cancellation]), b""))

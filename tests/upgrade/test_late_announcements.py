@@ -21,7 +21,7 @@ def announce_after_upgrade(**spec_fields):
 
     Both are off, and migrate their stores at their next start. The others run without the session.
     """
-    simulation = Simulation(MEMBER_COUNT, seed=2)
+    simulation = Simulation(MEMBER_COUNT, seed=2, protocol_version=6)
     simulation.run_for(5)
     neighbor = simulation.roster.neighbors[ORGANIZER][0]
     late_members = [ORGANIZER, neighbor]
@@ -73,7 +73,9 @@ def test_session_awaits_a_late_member_once_its_organizer_has_upgraded(is_restart
     "is_organizer_last", False, True, "only the organizer can attest that an earlier release has announced it"
 )
 def test_session_with_closes_at_awaits_the_last_member_to_upgrade(is_organizer_last):
-    closes_at = Simulation(MEMBER_COUNT, seed=2).nodes[ORGANIZER].host.get_unix_seconds() + 60
+    closes_at = (
+        Simulation(MEMBER_COUNT, seed=2, protocol_version=6).nodes[ORGANIZER].host.get_unix_seconds() + 60
+    )
     session, neighbor = announce_after_upgrade(closes_at=closes_at)
     first_member, last_member = (neighbor, ORGANIZER) if is_organizer_last else (ORGANIZER, neighbor)
     session.simulation.restart(first_member)
@@ -85,7 +87,7 @@ def test_session_with_closes_at_awaits_the_last_member_to_upgrade(is_organizer_l
 
 def start_signed_barrier(signer, **spec_fields):
     """Return a new session whose barrier `signer` signs and reports as incomplete."""
-    simulation = Simulation(len(MEMBERS), seed=2)
+    simulation = Simulation(len(MEMBERS), seed=2, protocol_version=6)
     session, node = FreightSession(simulation, dense=True, **spec_fields), simulation.nodes[signer]
     key = bytes.fromhex(session.id)
     signature = node.engine.services.identity.sign(migration_barrier._compute_statement(key))
@@ -120,7 +122,9 @@ def test_signature_of_the_organizer_confirms_nothing_and_delays_for_a_bounded_ti
     "signer", SLOW_MEMBER, ORGANIZER, "no member can tell a new session from one of an earlier release"
 )
 def test_signed_barrier_does_not_extend_a_new_session_beyond_closes_at(signer):
-    closes_at = Simulation(len(MEMBERS), seed=2).nodes[ORGANIZER].host.get_unix_seconds() + 20
+    closes_at = (
+        Simulation(len(MEMBERS), seed=2, protocol_version=6).nodes[ORGANIZER].host.get_unix_seconds() + 20
+    )
     session = start_signed_barrier(signer, closes_at=closes_at)
     session.simulation.run_for(20 + 2 * INPUT_CALL_SECONDS)
     assert session.simulation.get_status(HONEST_MEMBER, session.id) == "done"
@@ -128,7 +132,7 @@ def test_signed_barrier_does_not_extend_a_new_session_beyond_closes_at(signer):
 
 @pytest.mark.parametrize("id_count", [1, 2])
 def test_report_has_no_more_unconfirmed_ids_than_sessions(id_count):
-    simulation, session_id = Simulation(len(MEMBERS), seed=2), bytes(32)
+    simulation, session_id = Simulation(len(MEMBERS), seed=2, protocol_version=6), bytes(32)
     simulation.run_for(5)
     engine = simulation.nodes[simulation.roster.neighbors[ORGANIZER][0]].engine
     engine.receive_frames(ORGANIZER, [encode(MigrationReport({session_id: 0}, {}, (session_id,) * id_count))])

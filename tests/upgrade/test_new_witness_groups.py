@@ -10,7 +10,7 @@ MEMBER_COUNT, REPLACED_DISK_COUNT = 16, 7
 
 @pytest.mark.parametrize("has_wide_groups", [False, True])
 def test_wide_check_is_conclusive_only_if_the_release_had_no_wide_groups(has_wide_groups):
-    simulation = Simulation(MEMBER_COUNT, seed=1)
+    simulation = Simulation(MEMBER_COUNT, seed=1, protocol_version=6)
     simulation.run_for(3)
     for node in simulation.nodes:
         simulation.crash(node.index)

@@ -14,7 +14,9 @@ MEMBER, ORGANIZER = MEMBERS[-2:]
 
 def interrupt_session(outbound_only_count, absent_members=()):
     resources = Resources(outbound_only_share=outbound_only_count / len(MEMBERS))
-    simulation = Simulation(len(MEMBERS), seed=1, organizer_count=len(MEMBERS), resources=resources)
+    simulation = Simulation(
+        len(MEMBERS), seed=1, organizer_count=len(MEMBERS), resources=resources, protocol_version=6
+    )
     session = create_stored_session(simulation, organizer=ORGANIZER)
     store_released_close(session, version=2, locked_members=MEMBERS)
     for member in MEMBERS:

@@ -18,7 +18,7 @@ MEMBER = 8
 
 
 def upgrade_with_open_session(holder_count):
-    simulation, market = Simulation(9, seed=1), generate_market(9, 6, seed=1, dense=True)
+    simulation, market = Simulation(9, seed=1, protocol_version=6), generate_market(9, 6, seed=1, dense=True)
     spec = decode_spec(json.dumps(market.get_spec_document("van", "1", mode="exact")))
     fields = msgspec.msgpack.decode(encode_spec(spec))
     session_id = simulation.announce(decode_encoded_spec(encode([LEGACY_ENCODING_VERSION, *fields[1:]])))

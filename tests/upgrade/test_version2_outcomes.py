@@ -68,7 +68,7 @@ def test_prices_of_the_last_outcome_are_substitutes_in_the_next_session(roster, 
     )
     stores, record = [], first.summarize_history(roster)
     for index in (0, 1):
-        host = Simulation(12, seed=1).nodes[index].host
+        host = Simulation(12, seed=1, protocol_version=6).nodes[index].host
         stores.append(HistoryStore(host, 1))
         stores[-1].add_history("topic", record)
         OutcomeStore(roster, host, None, stores[-1]).write_whole_outcome(first)

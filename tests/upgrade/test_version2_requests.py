@@ -27,7 +27,7 @@ def sign_version2_close(identity, session_id, is_cancellation=True):
 
 
 def test_cancellation_that_one_member_holds_refuses_the_session_without_its_organizer():
-    simulation = Simulation(len(MEMBERS), seed=1)
+    simulation = Simulation(len(MEMBERS), seed=1, protocol_version=6)
     session = create_stored_session(simulation, closes_at=UNIX_EPOCH_SECONDS + 30)
     stop_for_upgrade(simulation)
     disk, key = simulation.nodes[3].disk, f"unfinished/{session.id}"
@@ -61,7 +61,7 @@ def test_only_the_organizers_cancellation_of_that_session_is_converted():
 def test_recent_submission_counts_for_min_period_hours_unless_it_was_withdrawn(monkeypatch, is_withdrawn):
     members = attacks.create_members_with_policy(min_period_hours=144)
     monkeypatch.setattr("peermean.testing.simulator.create_members", lambda *_: members)
-    simulation = Simulation(attacks.MEMBER_COUNT, seed=1)
+    simulation = Simulation(attacks.MEMBER_COUNT, seed=1, protocol_version=6)
     node, session_id = simulation.nodes[attacks.VICTIM], attacks.submit_file(simulation, attacks.PROTECTED)
     if is_withdrawn:
         node.execute(node.host, lambda: node.engine.owner.withdraw_input(session_id))

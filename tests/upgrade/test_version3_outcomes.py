@@ -44,7 +44,7 @@ def test_outcomes_verify_and_give_the_announced_result_and_history(release, cata
 def test_contribution_reports_are_unchanged(release):
     roster, identity = (
         load_roster(release / "prices/roster.json"),
-        Simulation(MEMBER_COUNT, seed=1).identities[0],
+        Simulation(MEMBER_COUNT, seed=1, protocol_version=6).identities[0],
     )
     paths = list(release.glob("prices/*.report"))
     assert len(paths) == 18

@@ -19,8 +19,6 @@ IMPLIED_PROTOCOL_VERSION = 6
 @dataclass(frozen=True, kw_only=True)
 class Protocol:
     version: int
-    first_release: str
-    """The oldest release of peermean that runs it."""
     max_lane_dealer_group_count: int
     """The groups of a shard over which the dealings of lane masks are spread."""
     has_organizer_limits: bool
@@ -34,14 +32,12 @@ PROTOCOLS = {
     for protocol in (
         Protocol(
             version=6,
-            first_release="0.6.0",
             max_lane_dealer_group_count=1,
             has_organizer_limits=False,
             has_encrypted_store=False,
         ),
         Protocol(
             version=7,
-            first_release="0.7.0",
             max_lane_dealer_group_count=8,
             has_organizer_limits=True,
             has_encrypted_store=True,
@@ -55,9 +51,9 @@ NEWEST_PROTOCOL_VERSION = max(PROTOCOLS)
 def get_protocol(version: int) -> Protocol:
     """Raise UnsupportedProtocolError unless this release runs protocol `version`."""
     if version not in PROTOCOLS:
+        advice = "; install a newer one" if version > NEWEST_PROTOCOL_VERSION else ""
         raise UnsupportedProtocolError(
             f"protocol_version is {version}, but this release of peermean runs only "
-            f"{' and '.join(map(str, PROTOCOLS))}",
-            version,
+            f"{' and '.join(map(str, PROTOCOLS))}{advice}"
         )
     return PROTOCOLS[version]

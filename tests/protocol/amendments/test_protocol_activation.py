@@ -115,3 +115,16 @@ def test_activation_among_recovery_steps_violates_no_promise(seed):
     report = RecoveryRun(seed, RunOptions(activation_share=1.0)).run()
     assert report.violations == []
     assert report.counters["step: activation"] == 1
+
+
+def test_approval_still_counts_after_its_node_has_stopped():
+    """A limit: it also counts after a downgrade, so the operator guide says to withdraw first."""
+    network = Network()
+    network.crash(10)
+    network.crash(11)
+    propose_settings(network, ACTIVATION)
+    network.run_for(5)
+    network.crash(9)
+    network.restart(10)
+    network.wait_for_version(2)
+    assert network.get_roster().protocol.version == 7
