@@ -40,16 +40,18 @@ def join_alliance(
         elapsed_seconds = time.monotonic() - start_seconds
         if elapsed_seconds >= timeout_seconds:
             return None
-        interval_seconds = min(
-            elapsed_seconds / 10, MAX_POLL_INTERVAL_SECONDS, timeout_seconds - elapsed_seconds
-        )
-        time.sleep(max(interval_seconds, 2 * MIN_INTERVAL_SECONDS))
+        remaining_seconds = max(timeout_seconds - elapsed_seconds, compute_poll_interval(0))
+        time.sleep(min(compute_poll_interval(elapsed_seconds), remaining_seconds))
         try:
             reply = _send_request(invitation, request)
         except UnavailableError as error:
             reply = JoinReply("pending", str(error))
     member.install_roster(roster := verify_document(reply.roster))
     return roster
+
+
+def compute_poll_interval(elapsed_seconds: float) -> float:
+    return max(min(elapsed_seconds / 10, MAX_POLL_INTERVAL_SECONDS), 2 * MIN_INTERVAL_SECONDS)
 
 
 def _send_request(invitation: Invitation, request: Record) -> JoinReply:

@@ -24,6 +24,7 @@ from peermean.membership.roster import Roster, RosterDraft
 from peermean.membership.roster_directory import install_roster, load_latest_roster
 
 KEY_FILE_NAME = "member.key"
+STATE_DIRECTORY_NAME = "state"
 
 
 @dataclass(frozen=True)
@@ -49,30 +50,33 @@ def create_member(
     config = NodeConfig(
         key_file=Path(KEY_FILE_NAME),
         roster_directory=Path("rosters"),
-        state_directory=Path("state"),
+        state_directory=Path(STATE_DIRECTORY_NAME),
         listen_address=listen_address,
         api_address=api_address,
         token=generate_token(),
     )
-    _write_member_files(directory, identity, config)
+    _write_member_files(directory / CONFIG_FILE_NAME, identity, config)
     return identity.describe_member(address)
 
 
-def create_light_member(directory: Path, identity: Identity) -> LightMember:
+def create_light_member(
+    directory: Path, identity: Identity, config_name: str = CONFIG_FILE_NAME
+) -> LightMember:
     """Like `create_member`, for a member that runs no node."""
     config = NodeConfig(
         key_file=Path(KEY_FILE_NAME),
         roster_directory=Path("rosters"),
-        state_directory=Path("state"),
+        state_directory=Path(STATE_DIRECTORY_NAME),
         light=True,
         token=generate_token(),
     )
-    _write_member_files(directory, identity, config)
+    _write_member_files(directory / config_name, identity, config)
     return identity.describe_light_member()
 
 
-def _write_member_files(directory: Path, identity: Identity, config: NodeConfig) -> None:
-    for path in (directory / CONFIG_FILE_NAME, directory / config.key_file):
+def _write_member_files(config_file: Path, identity: Identity, config: NodeConfig) -> None:
+    directory = config_file.parent
+    for path in (config_file, directory / config.key_file):
         if path.exists():
             raise ConflictError(f"{path} exists already; a member is initialized once")
     try:
@@ -85,7 +89,7 @@ def _write_member_files(directory: Path, identity: Identity, config: NodeConfig)
 
             initialize_state_directory(directory / config.state_directory)
         identity.save(directory / config.key_file)
-        save_config(config, directory / CONFIG_FILE_NAME)
+        save_config(config, config_file)
     except OSError as error:
         raise InvalidInputError(f"cannot initialize {directory}: {error.strerror}") from error
 

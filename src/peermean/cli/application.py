@@ -32,7 +32,7 @@ EXIT_CODES: dict[type[errors.PeermeanError], ExitCode] = {
     SessionRefusedError: ExitCode.REFUSED,
     WaitTimeoutError: ExitCode.TIMEOUT,
 }
-_MEMBERSHIP_COMMAND_NAMES = ("init", "join", "member", "roster", "verify")
+_MEMBERSHIP_COMMAND_NAMES = ("app", "doctor", "init", "join", "member", "roster", "verify")
 """A light member runs them too, so they import no module that only Unix has."""
 
 sessions.app.command("create")(announcements.create_session)
@@ -91,7 +91,7 @@ def _add_node_commands(app: typer.Typer) -> None:
 
 
 def _add_membership_commands(app: typer.Typer) -> None:
-    from peermean.cli import member_setup, proposals, roster, seeding
+    from peermean.cli import doctor, light_app, member_setup, proposals, roster, seeding
 
     roster.app.command("propose")(proposals.propose_changes)
     roster.app.command("pending")(proposals.list_pending_proposals)
@@ -104,16 +104,17 @@ def _add_membership_commands(app: typer.Typer) -> None:
     app.add_typer(member_setup.app, name="member")
     app.command("init")(member_setup.initialize_member)
     app.command("join")(member_setup.join_by_invitation)
+    app.command("app")(light_app.run_app)
+    app.command("doctor")(doctor.run_doctor)
     app.command("verify")(results.verify_result)
 
 
 def _add_tool_commands(app: typer.Typer) -> None:
-    from peermean.cli import alliance, cluster, demo, doctor, tokens
+    from peermean.cli import alliance, cluster, demo, tokens
 
     app.add_typer(alliance.app, name="alliance")
     app.add_typer(tokens.app, name="token")
     app.add_typer(cluster.app, name="cluster")
-    app.command("doctor")(doctor.run_doctor)
     app.command("demo")(demo.run_demo)
 
 

@@ -1,4 +1,4 @@
-"""One operation of a light member: the lock on its state, an event loop, its connections and its engines."""
+"""A light member's connections and engines, and one command's use of them under the lock on its state."""
 
 import asyncio
 import logging
@@ -35,9 +35,15 @@ class LightProcess:
         self.rosters = LightRosters(self.identity.name, config.roster_directory, store, self.gateways)
         self._engines: dict[bytes, LightEngine] = {}
         """By roster tag."""
+        self._used_tags: set[bytes] = set()
+        """Of the engines that have sent a frame. Their timers run until they are discarded."""
 
     async def update_roster(self) -> None:
         """Install the later roster versions, and switch to the pending keys if the newest one lists them."""
+        if self.gateways.refusing_names:  # A command may have switched the keys while the app was running.
+            stored = Identity.load(self._key_file)
+            if stored.signing_key != self.identity.signing_key:
+                self._set_identity(stored)
         next_identity = load_next_identity(self._key_file)
         try:
             await self.rosters.fetch_later_versions()
@@ -45,10 +51,12 @@ class LightProcess:
             if next_identity is None or not self.gateways.refusing_names:
                 raise
             self.gateways.set_identity(next_identity)
-            await self.rosters.fetch_later_versions()
+            try:
+                await self.rosters.fetch_later_versions()
+            finally:
+                self.gateways.set_identity(self.identity)
         if next_identity and (identity := adopt_next_key(self._key_file, self.rosters.latest, self.identity)):
-            self.identity = identity
-            self.gateways.set_identity(identity)
+            self._set_identity(identity)
             _logger.warning("Your new key is now in effect. Back up %s.", self._key_file)
 
     def get_engine(self, roster: Roster) -> LightEngine:
@@ -57,13 +65,35 @@ class LightProcess:
         if tag not in self._engines:
             if roster.find_light_index(self.identity.name) is None:
                 raise ConflictError(f"the session's roster version {roster.version} lacks this member")
-            host = LightHost(roster, self.store, partial(self._send_segment, roster), self._run_callback)
-            self._engines[tag] = LightEngine(roster, self.identity, host)
-            self._engines[tag].start()
+
+            def run_callback(callback: Callable[[], None]) -> None:
+                if self._engines.get(tag) is engine:
+                    self._run_callback(callback)
+
+            host = LightHost(roster, self.store, partial(self._send_segment, roster), run_callback)
+            engine = self._engines[tag] = LightEngine(roster, self.identity, host)
+            engine.start()
         return self._engines[tag]
+
+    def discard_idle_engines(self) -> None:
+        """Stop each engine that has no pending request. No operation may be running.
+
+        The next request then starts as that of a command does, with current prekeys and new tunnels.
+        """
+        for tag in list(self._used_tags):
+            engine = self._engines[tag]
+            if "pending" not in map(engine.get_input_status, engine.registry.unfinished.values()):
+                self._used_tags.remove(tag)
+                del self._engines[tag]
+
+    def _set_identity(self, identity: Identity) -> None:
+        self.identity = identity
+        self.gateways.set_identity(identity)
+        self._used_tags.update(self._engines)
 
     def _send_segment(self, roster: Roster, gateway: int, frame: bytes) -> None:
         """The newest version has the gateway's address and key."""
+        self._used_tags.add(roster.roster_id[:ROSTER_TAG_SIZE])
         latest = self.rosters.latest
         index = latest.find_index(roster.members[gateway].name)
         if index is not None and latest.members[index].address:

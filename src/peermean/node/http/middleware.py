@@ -2,6 +2,8 @@
 
 import hmac
 import logging
+from collections.abc import Callable
+from functools import partial
 from http import HTTPStatus
 
 from aiohttp import web
@@ -9,7 +11,7 @@ from aiohttp.typedefs import Handler, Middleware
 
 from peermean.api.config import NodeConfig
 from peermean.api.documents import ERROR_STATUSES
-from peermean.api.tokens import CONFIGURED_TOKEN, TokenDirectory
+from peermean.api.tokens import CONFIGURED_TOKEN, TokenDirectory, TokenInfo
 from peermean.errors import PeermeanError
 from peermean.node.http.authorization import TOKEN_KEY
 from peermean.node.runtime.guarded_tasks import RESTART_MESSAGE, run_guarded
@@ -22,17 +24,25 @@ _PUBLIC_PREFIX = "/dashboard/"
 logger = logging.getLogger(__name__)
 
 
+def find_member_token(config: NodeConfig, token: str) -> TokenInfo | None:
+    if hmac.compare_digest(token.encode(errors="replace"), config.token.encode()):
+        return CONFIGURED_TOKEN
+    return TokenDirectory(config.token_directory).find_token(token)
+
+
 def create_authentication(config: NodeConfig) -> Middleware:
+    return create_token_check(partial(find_member_token, config))
+
+
+def create_token_check(find_token: Callable[[str], TokenInfo | None]) -> Middleware:
     """Require a bearer token everywhere but on the health check and the dashboard's static files."""
-    named_tokens = TokenDirectory(config.token_directory)
 
     @web.middleware
     async def authenticate(request: web.Request, handler: Handler) -> web.StreamResponse:
         if request.path in _PUBLIC_PATHS or request.path.startswith(_PUBLIC_PREFIX):
             return await handler(request)
         scheme, _, presented = request.headers.get("Authorization", "").partition(" ")
-        is_configured = hmac.compare_digest(presented.strip().encode(errors="replace"), config.token.encode())
-        token = CONFIGURED_TOKEN if is_configured else named_tokens.find_token(presented.strip())
+        token = find_token(presented.strip())
         if scheme.lower() != "bearer" or token is None:
             response = _create_error(HTTPStatus.UNAUTHORIZED, "the bearer token is missing or wrong")
             response.headers["WWW-Authenticate"] = "Bearer"

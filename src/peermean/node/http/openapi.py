@@ -11,9 +11,10 @@ from peermean.node.http.authorization import get_required_role
 from peermean.owner.endpoints import ENDPOINTS, Endpoint
 
 
-def build_openapi_document(version: str) -> dict[str, Any]:
-    """Return the OpenAPI 3.1 description of `ENDPOINTS`."""
-    bodies = (body for endpoint in ENDPOINTS for body in endpoint.requests + endpoint.responses)
+def build_openapi_document(version: str, further_endpoints: tuple[Endpoint, ...] = ()) -> dict[str, Any]:
+    """Return the OpenAPI 3.1 description of `ENDPOINTS` and `further_endpoints`."""
+    endpoints = ENDPOINTS + further_endpoints
+    bodies = (body for endpoint in endpoints for body in endpoint.requests + endpoint.responses)
     types = [documents.ErrorDocument, *dict.fromkeys(body for body in bodies if isinstance(body, type))]
     references, components = msgspec.json.schema_components(types, ref_template="#/components/schemas/{name}")
     schemas = dict(zip(types, references, strict=True))
@@ -22,7 +23,7 @@ def build_openapi_document(version: str) -> dict[str, Any]:
         {"type": "string", "format": "date-time"}
     )
     paths: dict[str, dict[str, Any]] = {}
-    for endpoint in ENDPOINTS:
+    for endpoint in endpoints:
         paths.setdefault(endpoint.path, {})[endpoint.method.lower()] = _describe_operation(endpoint, schemas)
     paths["/health"]["get"]["security"] = []
     paths["/v1/sessions"]["post"]["requestBody"]["required"] = False  # `copy_from` needs no body.
@@ -64,6 +65,9 @@ def _describe_operation(endpoint: Endpoint, schemas: dict[type, dict[str, Any]])
             "default": {"description": "Failure.", "content": describe_content((documents.ErrorDocument,))},
         },
     }
+    if endpoint.operation in ("submit_input", "withdraw_input"):
+        description = "With the header Prefer: wait=N: stored and queued, but not committed within N seconds."
+        operation["responses"]["202"] = operation["responses"]["200"] | {"description": description}
     if endpoint.requests:
         operation["requestBody"] = {"required": True, "content": describe_content(endpoint.requests)}
     return operation

@@ -1,0 +1,171 @@
+"""The sessions of a running app. Reads use the latest listing, so they are fast and need no network.
+
+Requests that change an input still ask the gateways, as those of a command do.
+"""
+
+import asyncio
+import copy
+import math
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from peermean.api.documents import SessionInfo, SessionList, SessionListQuery
+from peermean.errors import PeermeanError, UnavailableError
+from peermean.light.automatic_inputs import AutomaticLightSessions
+from peermean.light.process import LightProcess
+from peermean.light.store import COMPLETE_KEY
+from peermean.owner.sessions import MemberSessions
+from peermean.session_rows import SessionFilter
+
+EXTRA_LISTED_COUNT = 8
+"""A refresh lists the sessions from the oldest unfinished one on, and this many more."""
+COPY_CHECK_SECONDS = 60.0
+"""Between two checks for another copy of the store, which may have changed an input."""
+
+
+class CachedSessions(AutomaticLightSessions):
+    def __init__(self, process: LightProcess) -> None:
+        super().__init__(process)
+        self.error: PeermeanError | None = None
+        """That of the latest refresh."""
+        self.refreshed_at_seconds = -math.inf
+        """The monotonic time at which that began."""
+        self.status_listeners: list[Callable[[str], None]] = []
+        self._has_listing = False
+        self._refresh_lock = asyncio.Lock()
+        self._refresh_event = asyncio.Event()
+        self._checked_at_seconds = -math.inf
+        self._statuses: dict[str, str] = {}
+        """Those that `status_listeners` know."""
+        self._holder_states: dict[str, SessionInfo] = {}
+        """For an incomplete store: what the holders have reported of each unfinished session's input."""
+        self._request_count = 0
+        self.manual_request_listeners.append(self._forget_holder_state)
+
+    async def refresh_listing(self) -> None:
+        """Return after a refresh that began after this call. It sets `error`, and raises none."""
+        called_at_seconds = time.monotonic()
+        async with self._refresh_lock:
+            if self.refreshed_at_seconds > called_at_seconds:
+                return
+            started_at_seconds = time.monotonic()
+            try:
+                await self._process.update_roster()
+                await self._update_sessions(await self._poll_recent_sessions())
+                await self._update_holder_states()
+                self.error = None
+            except PeermeanError as error:
+                self.error = error
+            self.refreshed_at_seconds = started_at_seconds
+            self._report_changes()
+            self._refresh_event.set()
+            self._refresh_event = asyncio.Event()
+
+    async def wait_for_refresh(self, timeout_seconds: float | None) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await self._refresh_event.wait()
+
+    def check_refreshed(self) -> None:
+        if self.error is not None:
+            raise copy.copy(self.error)
+
+    def get_session(self, session_id: str) -> SessionInfo:
+        info = super().get_session(session_id)
+        if info.is_final:
+            return info
+        if (reported := self._holder_states.get(session_id)) is not None:
+            return replace(info, input_state=reported.input_state, has_input=reported.has_input)
+        return info if self._store.read(COMPLETE_KEY) else replace(info, input_state="pending")
+
+    async def load_period(self, topic: str, period: str) -> None:
+        self._check_listing()
+        await super().load_period(topic, period)
+
+    async def load_topic(self, topic: str) -> None:
+        self._check_listing()
+
+    async def get_session_page(
+        self, query: SessionListQuery, roster_versions: tuple[int, ...] | None = None
+    ) -> SessionList:
+        self._check_listing()
+        return await MemberSessions.get_session_page(self, query)
+
+    async def wait_for_session(self, session_id: str, timeout_seconds: float) -> SessionInfo:
+        deadline_seconds = time.monotonic() + timeout_seconds
+        if session_id not in self._listed:
+            await self._find_session(session_id)
+        while not (info := self.get_session(session_id)).is_final and time.monotonic() < deadline_seconds:
+            await self.wait_for_refresh(deadline_seconds - time.monotonic())
+        return info
+
+    async def request_endorsement(self, session_id: str) -> None:
+        """Do nothing: the refresh checks for copies, and so does each request before it is stored."""
+
+    async def _load_rows(self, query: SessionListQuery) -> None:
+        """Do nothing: the listing has them."""
+
+    def _check_listing(self) -> None:
+        if not self._has_listing:
+            self.check_refreshed()
+            raise UnavailableError("the app has not listed the sessions yet; retry")
+
+    async def _poll_recent_sessions(self) -> list[SessionInfo]:
+        """Return at least the new and the unfinished sessions, and forget those that the nodes have lost."""
+        rows = self.find_rows(SessionFilter())
+        unfinished_ids = {key for key, info in self._listed.items() if not info.is_final}
+        first_index = next(
+            (index for index, row in enumerate(rows) if row.id.hex() in unfinished_ids), len(rows)
+        )
+        limit = len(rows) - first_index + EXTRA_LISTED_COUNT if self._has_listing else None
+        while True:
+            page = await self._lister.poll_sessions(SessionListQuery(limit))
+            missing_ids = unfinished_ids.difference(info.id for info in page.sessions)
+            has_overlap = any(info.id in self._statuses for info in page.sessions[:1])
+            if limit is None or not page.has_older or (has_overlap and not missing_ids):
+                break
+            limit = None
+        for session_id in missing_ids:
+            del self._listed[session_id]
+        return page.sessions
+
+    async def _update_sessions(self, sessions: list[SessionInfo]) -> None:
+        """A session appears in its new state only with this member's own part in it."""
+        if time.monotonic() - self._checked_at_seconds > COPY_CHECK_SECONDS:
+            await self._check_state_copies()
+            self._checked_at_seconds = time.monotonic()
+            self._holder_states.clear()
+        changed = [info for info in sessions if not self._is_settled(info.id)]
+        self._add_listed_sessions(await self._load_own_states([info for info in changed if info.is_final]))
+        for info in changed:
+            if not info.is_final:
+                try:
+                    await self._load_session(info)
+                except UnavailableError:  # One announcement must not hide the other sessions.
+                    self._add_listed_sessions([info])
+        self._has_listing = True
+
+    def _is_settled(self, session_id: str) -> bool:
+        return self._statuses.get(session_id) in ("done", "refused")
+
+    async def _update_holder_states(self) -> None:
+        pending_ids = [info.id for info in self.list_unfinished_sessions() if info.input_state == "pending"]
+        stored = [AutomaticLightSessions.get_session(self, session_id) for session_id in pending_ids]
+        if unknown := [info for info in stored if info.input_state != "pending"]:
+            request_count, reported = self._request_count, await self._verify_input_states(unknown)
+            if request_count == self._request_count:
+                self._holder_states |= {info.id: info for info in reported if info.input_state != "pending"}
+
+    def _forget_holder_state(self, session_id: str, has_input: bool) -> None:
+        self._request_count += 1
+        self._holder_states.pop(session_id, None)
+
+    def _report_changes(self) -> None:
+        statuses, self._statuses = self._statuses, {key: info.status for key, info in self._listed.items()}
+        for session_id in statuses.keys() | self._statuses.keys():
+            if statuses.get(session_id) != self._statuses.get(session_id):
+                for listener in self.status_listeners:
+                    listener(session_id)
