@@ -44,7 +44,7 @@ class UnavailableError(PeermeanError):
 class RequestQueuedError(UnavailableError):
     """The submission or withdrawal is stored and not committed yet. It continues without its caller.
 
-    `document` is what the call would have returned, if that is known.
+    `document` is what the call would have returned, if its caller has chosen the time to wait.
     """
 
     document: object = None

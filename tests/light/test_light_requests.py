@@ -14,7 +14,7 @@ from peermean.errors import ConflictError, InvalidInputError
 from peermean.light.listing import SessionLister
 from peermean.light.process import LightProcess
 from peermean.light.sessions import LightSessions
-from peermean.protocol.chain.inputs import InputRequests
+from peermean.protocol.chain.inputs import InputQueue
 from peermean.protocol.light import engine
 from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
 from peermean.statistics.submission import Submission
@@ -73,7 +73,7 @@ def test_stored_request_to_a_finished_session_is_undone(cluster, client, monkeyp
         close_during_submission(cluster, patch, ended_id)
         patch.setattr(engine, "_check_unfinished", lambda record: None)
         patch.setattr("peermean.protocol.chain.inputs.INPUT_CALL_SECONDS", 3)
-        patch.setattr(InputRequests, "_conclude_request", lambda _, key, record, **options: {}[key])
+        patch.setattr(InputQueue, "_conclude_request", lambda _, key, record, **options: {}[key])
         with pytest.raises(KeyError):
             client.submit_files({ended_id: create_file(440), open_id: create_file(550)})
     assert client.withdraw_input(open_id).input_state == "none"

@@ -141,7 +141,7 @@ def test_interrupted_correction_counts_wholly_or_not_at_all(seed):
     network.start_light_request(12, session_id, correction)
     network.nodes[12].commits_until_crash = 1 + seed
     network.run_for(2)
-    record = network.start_process(12, session_id)
+    record = network.open_light_session(12, session_id)
     network.run_for(2)
     assert network.get_light_engine(12).get_input_status(record) == "committed"
     stored = network.get_light_engine(12).submissions.read_submission(record)

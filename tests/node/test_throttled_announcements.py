@@ -11,7 +11,7 @@ from msgspec.json import encode
 from peermean.errors import ConflictError, OverloadError
 from peermean.node.owner import sessions
 from peermean.node.runtime.engines import RosterEngine
-from peermean.protocol.chain.inputs import InputRequests
+from peermean.protocol.chain.inputs import InputQueue
 from peermean.statistics.spec import decode_spec
 from peermean.testing.checked_network import CheckedNetwork
 from tests.alliance.support import create_document
@@ -27,7 +27,7 @@ def test_wait_ends_with_the_overload_or_announces_nothing(monkeypatch, ending, e
     simulation, engine = network.simulation, network.get_engine(0)
     is_overloaded = PropertyMock(side_effect=lambda: ending != "overload" or check_current.call_count < 3)
     check_current = MagicMock(side_effect=[None, ConflictError] if ending == "client" else None)
-    monkeypatch.setattr(InputRequests, "is_overloaded", is_overloaded)
+    monkeypatch.setattr(InputQueue, "is_overloaded", is_overloaded)
     monkeypatch.setattr(sessions, "OVERLOAD_TIMEOUT_SECONDS", 0.5 if ending == "timeout" else 3600)
     now_seconds = time.time()
     monkeypatch.setattr(sessions, "time", MagicMock(monotonic=time.monotonic, time=lambda: now_seconds))

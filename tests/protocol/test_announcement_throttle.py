@@ -12,7 +12,7 @@ from peermean.protocol.chain.announcement_throttle import (
     MAX_INTERVAL_SECONDS,
     AnnouncementThrottle,
 )
-from peermean.protocol.chain.inputs import InputRequests
+from peermean.protocol.chain.inputs import InputQueue
 from peermean.protocol.chain.pipeline import Pipeline
 from peermean.statistics.spec import encode_spec
 from peermean.testing.checked_network import CheckedNetwork
@@ -83,7 +83,7 @@ def test_refused_announcement_stores_nothing_and_repeats_are_idempotent(monkeypa
     announce_period = partial(network.announce_session, market=market)
     first_id = announce_period("first")
     with monkeypatch.context() as patch:
-        patch.setattr(InputRequests, "is_overloaded", True)
+        patch.setattr(InputQueue, "is_overloaded", True)
         with pytest.raises(UnavailableError, match=r"overloaded.*not announced"):
             announce_period("second")
         assert announce_period("first") == first_id
@@ -100,7 +100,7 @@ def test_refused_announcement_stores_nothing_and_repeats_are_idempotent(monkeypa
 def test_later_pass_is_not_throttled(monkeypatch):
     network = CheckedNetwork(12, seed=1)
     network.announce_session(topic="first")
-    monkeypatch.setattr(InputRequests, "is_overloaded", True)
+    monkeypatch.setattr(InputQueue, "is_overloaded", True)
     with pytest.raises(UnavailableError, match="overloaded"):
         network.announce_session(topic="second")
     owner = network.get_engine(0).owner

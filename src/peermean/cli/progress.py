@@ -1,14 +1,17 @@
 """Progress displays. They write to stderr, and animate only on a terminal."""
 
 import time
-from contextlib import AbstractContextManager
+from collections.abc import Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 
 from peermean.api.documents import SessionInfo
 from peermean.cli.common import escape_text
 from peermean.client import Client, WaitTimeoutError
-from peermean.protocol.status import PHASES
+from peermean.protocol.status import PHASES, RequestStatus
 
 _REFRESH_SECONDS = 0.25
+_SLOW_REQUEST_SECONDS = 5.0
+"""Without a terminal, a faster request prints no progress."""
 
 
 def show_activity(description: str) -> AbstractContextManager[object]:
@@ -16,6 +19,34 @@ def show_activity(description: str) -> AbstractContextManager[object]:
     from rich.console import Console
 
     return Console(stderr=True).status(description)
+
+
+@contextmanager
+def show_requests(client: Client, session_ids: Iterable[str]) -> Iterator[None]:
+    """Show the progress of the sessions' submissions and withdrawals while the context is active."""
+    from rich.console import Console
+    from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
+
+    console = Console(stderr=True, markup=False, highlight=False)
+    columns = BarColumn(), TimeElapsedColumn(), TextColumn("{task.description}", markup=False)
+    progress = Progress(*columns, console=console, transient=True, disable=not console.is_terminal)
+    task, start_seconds, previous_state = progress.add_task("", total=1.0), time.monotonic(), ""
+
+    def show_progress(requests: list[RequestStatus]) -> None:
+        nonlocal previous_state
+        if not requests:
+            return
+        first = max(requests, key=lambda request: request.progress)
+        noun = f"{len(requests)} requests are" if len(requests) > 1 else f"The {first.kind} is"
+        state = f"{noun} stored, and not committed yet: {first.reason}"
+        completed = sum(request.progress for request in requests) / len(requests)
+        progress.update(task, description=state, completed=completed)
+        is_slow = time.monotonic() - start_seconds > _SLOW_REQUEST_SECONDS
+        if is_slow and state != previous_state and not console.is_terminal:
+            console.print(previous_state := state, soft_wrap=True)
+
+    with progress, client.watch_requests(session_ids, show_progress):
+        yield
 
 
 def describe_state(session: SessionInfo) -> str:

@@ -22,12 +22,13 @@ from peermean.cli.common import (
     print_table,
     write_output,
 )
-from peermean.cli.progress import describe_state, watch_session
+from peermean.cli.progress import describe_state, show_requests, watch_session
 from peermean.client import Client, SubmissionsError, check_not_refused, retry_requests
 from peermean.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_option_pairs
 from peermean.files.previews import ReadReport, SubmissionPreview
 from peermean.files.readers.cells import format_row_number
+from peermean.protocol.status import RequestStatus
 from peermean.statistics.contribution import Limit
 from peermean.statistics.repeats.exposure_report import Exposure
 
@@ -35,7 +36,7 @@ SESSION_ID_LENGTH = 64
 SHORT_ID_LENGTH = 12
 _INPUT_STATE_ADVICE = {
     "none": "no input counts; it is safe to switch off",
-    "pending": "the latest submission or withdrawal is not confirmed; keep the node running, or repeat it",
+    "pending": "the latest submission or withdrawal is not confirmed; do not switch off",
     "committed": "other members hold its shares; it is safe to switch off",
 }
 _AUTOMATIC_INPUT_ADVICE = "a standing submission or further passes are due; keep the node running"
@@ -53,6 +54,14 @@ AllowRepeatOption = Annotated[
     ),
 ]
 TimeoutOption = Annotated[float | None, typer.Option("--timeout", min=0, help="Seconds to wait at most.")]
+CommitTimeoutOption = Annotated[
+    float | None,
+    typer.Option(
+        "--timeout",
+        min=0,
+        help="Seconds to wait for the commit; default: while it can advance. It then stays queued.",
+    ),
+]
 
 
 def resolve_session_id(client: Client, prefix: str) -> str:
@@ -144,6 +153,23 @@ def _list_input_state_lines(session: SessionInfo, awaits_node: bool) -> list[str
     return [f"Input:     {session.input_state} ({_INPUT_STATE_ADVICE[session.input_state]})"]
 
 
+def _list_request_lines(session: SessionInfo) -> list[str]:
+    latest, committed = session.latest_request, session.committed_request
+    lines = [f"Request:   {_describe_request(latest)}"] if latest else []
+    if committed and committed != latest:
+        lines.append(f"Earlier:   {_describe_request(committed)}")
+    return lines
+
+
+def _describe_request(request: RequestStatus) -> str:
+    name = f"{'standing ' if request.is_standing else ''}{request.kind}"
+    source = f" of {request.file_name}" if request.file_name else ""
+    time_text = f"{datetime.fromtimestamp(request.requested_at, UTC):%Y-%m-%d %H:%M:%S} UTC"
+    return (
+        f"{name}{source} at {time_text} is {request.state}{f': {request.reason}' if request.reason else ''}"
+    )
+
+
 @app.command("template")
 def write_template(
     session: SessionArgument,
@@ -173,6 +199,7 @@ def submit_file(
     file: Annotated[Path, typer.Argument(help="CSV, TSV or xlsx with the columns lane and cost.")],
     is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show what would be submitted.")] = False,
     allow_repeat: AllowRepeatOption = False,
+    timeout_seconds: CommitTimeoutOption = None,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
     as_json: JsonOption = False,
     *,
@@ -185,7 +212,8 @@ def submit_file(
             preview = client.preview_file(session_id, file, options, allow_repeat)
             (print_json if as_json else _print_preview)(preview)
             return
-        receipt = client.submit_file(session_id, file, options, allow_repeat)
+        with show_requests(client, [session_id]):
+            receipt = client.submit_file(session_id, file, options, allow_repeat, timeout_seconds)
     (print_json if as_json else _print_receipt)(receipt)
 
 
@@ -196,6 +224,7 @@ def submit_files(
         list[str], typer.Argument(metavar="SESSION=FILE...", help="A session's id or prefix, and its file.")
     ],
     allow_repeat: AllowRepeatOption = False,
+    timeout_seconds: CommitTimeoutOption = None,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
     as_json: JsonOption = False,
     *,
@@ -203,8 +232,10 @@ def submit_files(
 ) -> None:
     """Submit to several sessions together, which is faster. A rejected file does not stop the others."""
     with Client.connect_for_command(config_file) as client:
+        files = _resolve_files(client, pairs)
         try:
-            receipts, errors = client.submit_files(_resolve_files(client, pairs), options, allow_repeat), {}
+            with show_requests(client, files):
+                receipts, errors = client.submit_files(files, options, allow_repeat, timeout_seconds), {}
         except SubmissionsError as failure:
             receipts, errors = failure.receipts, failure.errors
     if as_json:
@@ -239,11 +270,17 @@ def _print_receipt(receipt: SubmissionReceipt) -> None:
 
 @app.command("withdraw")
 def withdraw_input(
-    session: SessionArgument, config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: JsonOption = False
+    session: SessionArgument,
+    timeout_seconds: CommitTimeoutOption = None,
+    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
+    as_json: JsonOption = False,
 ) -> None:
     """Take back your submission before the session closes."""
     with Client.connect_for_command(config_file) as client:
-        _print_session(client, client.withdraw_input(resolve_session_id(client, session)), as_json)
+        session_id = resolve_session_id(client, session)
+        with show_requests(client, [session_id]):
+            info = client.withdraw_input(session_id, timeout_seconds)
+        _print_session(client, info, as_json)
 
 
 @app.command("close")
@@ -312,6 +349,7 @@ def _print_session(client: Client, session: SessionInfo, as_json: bool) -> None:
         f"Status:    {describe_state(session)}",
         f"Submitted: {_describe_submission(session)}",
         *_list_input_state_lines(session, session.id in client.get_node().pending_inputs),
+        *_list_request_lines(session),
     ]
     if session.is_counted is not None:
         reason = f" ({session.exclusion_reason})" if session.exclusion_reason else ""

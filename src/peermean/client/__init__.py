@@ -6,6 +6,9 @@
 
 Methods raise the classes of `peermean.errors`. Every write is idempotent, so it is safe to repeat a call that
 raised UnavailableError.
+
+A submission or withdrawal waits for `wait_seconds`, or by default while it can advance. It then raises
+RequestQueuedError, and continues without its caller.
 """
 
 import contextlib
@@ -39,17 +42,20 @@ from peermean.api.documents import (
     SubmissionReceipt,
     Turnout,
 )
+from peermean.api.input_headers import InputHeaders
 from peermean.api.monitoring import Alert, AlertList, LinkedMember, LinkedMemberList
 from peermean.api.passes import PassAnswer, PassQuestion, PriceReport
 from peermean.api.proposals import CreatedInvitation, ProposalInfo, ProposalList, ProposalRequest
 from peermean.api.terms import TermsReview
-from peermean.client.connection import RETRY_INTERVAL_SECONDS, Connection
+from peermean.client.connection import RETRY_INTERVAL_SECONDS
 from peermean.client.connection import WaitTimeoutError as WaitTimeoutError
 from peermean.client.connection import retry_requests as retry_requests
+from peermean.client.inputs import InputConnection
 from peermean.errors import (
     ConflictError,
     InvalidInputError,
     PeermeanError,
+    RequestQueuedError,
     UnavailableError,
 )
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
@@ -77,8 +83,14 @@ class SubmissionsError(PeermeanError):
     """Some files of `submit_files` have failed. `receipts` and `errors` are keyed by session ID."""
 
     def __init__(self, receipts: dict[str, SubmissionReceipt], errors: dict[str, PeermeanError]) -> None:
-        causes = "; ".join(f"session {session_id}: {error}" for session_id, error in errors.items())
-        super().__init__(f"{len(errors)} of {len(errors) + len(receipts)} submissions failed: {causes}")
+        queued = [error for error in errors.values() if isinstance(error, RequestQueuedError)]
+        causes = [f"session {key}: {error}" for key, error in errors.items() if error not in queued]
+        total = len(errors) + len(receipts)
+        parts = [f"{len(causes)} of {total} submissions failed: {'; '.join(causes)}"] if causes else []
+        parts += (
+            [f"{len(queued)} of {total} submissions are queued; for example, {queued[0]}"] if queued else []
+        )
+        super().__init__(". ".join(parts))
         self.receipts = receipts
         self.errors = errors
 
@@ -87,7 +99,7 @@ class SessionRefusedError(PeermeanError):
     """The members agreed to end the session without a result."""
 
 
-class Client(Connection):
+class Client(InputConnection):
     """One method for each route of the HTTP API. `Connection` describes the arguments."""
 
     def create_session(self, spec: "SessionSpec | Mapping[str, Any]") -> str:
@@ -115,11 +127,13 @@ class Client(Connection):
         file: FileSource,
         options: ReadOptions = DEFAULT_OPTIONS,
         allow_repeat: bool = False,
+        wait_seconds: float | None = None,
     ) -> SubmissionReceipt:
         """Submit or correct this member's CSV, TSV or xlsx file. It returns once the input holds."""
         query = options.query_parameters | {"allow_repeat": allow_repeat}
-        return self._request_document(
-            SubmissionReceipt, "PUT", f"/v1/sessions/{session_id}/input", _read_source(file), query=query
+        headers = InputHeaders(wait_seconds, _get_file_name(file))
+        return self._send_input_request(
+            SubmissionReceipt, "PUT", session_id, headers, _read_source(file), query=query
         )
 
     def submit_files(
@@ -127,6 +141,7 @@ class Client(Connection):
         files: Mapping[str, FileSource],
         options: ReadOptions = DEFAULT_OPTIONS,
         allow_repeat: bool = False,
+        wait_seconds: float | None = None,
     ) -> dict[str, SubmissionReceipt]:
         """Submit a file per session ID. They share their messages, which is much cheaper than a loop.
 
@@ -139,16 +154,14 @@ class Client(Connection):
                 contents[session_id] = _read_source(file)
             except InvalidInputError as error:
                 results[session_id] = error
-        if self._light_transport:
-            results |= self._light_transport.submit_files(
-                contents, options, allow_repeat, self._build_age_header()
-            )
+        file_names = {session_id: _get_file_name(file) for session_id, file in files.items()}
+        if self._light_transport and self._is_in_process:
+            uploads = {key: (data, file_names[key]) for key, data in contents.items()}
+            headers = self._build_age_header() | InputHeaders(wait_seconds).format()
+            results |= self._light_transport.submit_files(uploads, options, allow_repeat, headers)
         else:
-            bodies = {f"/v1/sessions/{session_id}/input": data for session_id, data in contents.items()}
             query = options.query_parameters | {"allow_repeat": allow_repeat}
-            results.update(
-                zip(contents, self._put_concurrently(bodies, query, SubmissionReceipt), strict=True)
-            )
+            results |= self._send_files(contents, file_names, query, wait_seconds)
         receipts = {key: item for key, item in results.items() if isinstance(item, SubmissionReceipt)}
         if errors := {key: item for key, item in results.items() if isinstance(item, PeermeanError)}:
             raise SubmissionsError(receipts, errors)
@@ -160,12 +173,13 @@ class Client(Connection):
         submission: "Submission",
         allow_repeat: bool = False,
         approve_terms: bool = False,
+        wait_seconds: float | None = None,
     ) -> SubmissionReceipt:
         """Submit or correct this member's input as arrays in catalog order."""
-        path = f"/v1/sessions/{session_id}/input"
         query = {"allow_repeat": allow_repeat} | ({"approve_terms": session_id} if approve_terms else {})
-        return self._request_document(
-            SubmissionReceipt, "PUT", path, submission.to_bytes(), SUBMISSION_MEDIA_TYPE, query
+        headers = InputHeaders(wait_seconds)
+        return self._send_input_request(
+            SubmissionReceipt, "PUT", session_id, headers, submission.to_bytes(), SUBMISSION_MEDIA_TYPE, query
         )
 
     def submit_curves(
@@ -174,13 +188,14 @@ class Client(Connection):
         curves: Mapping[str, "Curve"],
         allow_repeat: bool = False,
         approve_terms: bool = False,
+        wait_seconds: float | None = None,
     ) -> SubmissionReceipt:
         """Submit a convex curve for each served lane: a function of the price, or (price, cost) points."""
         from peermean.statistics.curves import tabulate_curves
 
         with self._date_requests() as client:
             submission = tabulate_curves(client.get_spec(session_id), curves)
-            return client.submit_input(session_id, submission, allow_repeat, approve_terms)
+            return client.submit_input(session_id, submission, allow_repeat, approve_terms, wait_seconds)
 
     def submit_fleet(
         self,
@@ -189,11 +204,12 @@ class Client(Connection):
         linked_cost: "LinkedCost | None" = None,
         allow_repeat: bool = False,
         approve_terms: bool = False,
+        wait_seconds: float | None = None,
     ) -> SubmissionReceipt:
         """Submit to a profit session. With `linked_cost`, pass that to `wait_for_prices` afterward."""
         with self._date_requests() as client:
             submission = fleet.create_submission(client.get_spec(session_id), linked_cost)
-            return client.submit_input(session_id, submission, allow_repeat, approve_terms)
+            return client.submit_input(session_id, submission, allow_repeat, approve_terms, wait_seconds)
 
     def preview_file(
         self,
@@ -217,9 +233,9 @@ class Client(Connection):
         """Approve the session's ranges and markets, so that no input to it needs `approve_terms`."""
         return self._request_document(TermsReview, "POST", f"/v1/sessions/{session_id}/terms/approve")
 
-    def withdraw_input(self, session_id: str) -> SessionInfo:
+    def withdraw_input(self, session_id: str, wait_seconds: float | None = None) -> SessionInfo:
         """Take back this member's input before the close. A standing submission does not restore it."""
-        return self._request_document(SessionInfo, "DELETE", f"/v1/sessions/{session_id}/input")
+        return self._send_input_request(SessionInfo, "DELETE", session_id, InputHeaders(wait_seconds))
 
     def close_session(self, session_id: str) -> SessionInfo:
         """End the submission window. Only the node that announced the session can."""
@@ -493,6 +509,10 @@ def read_file(path: Path) -> bytes:
         return path.read_bytes()
     except OSError as error:
         raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
+
+
+def _get_file_name(file: FileSource) -> str | None:
+    return None if isinstance(file, bytes) else Path(file).name
 
 
 def _read_source(file: FileSource) -> bytes:

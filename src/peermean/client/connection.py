@@ -6,7 +6,7 @@ import functools
 import math
 import ssl
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from contextvars import ContextVar
 from http import HTTPStatus
@@ -43,7 +43,7 @@ RETRY_INTERVAL_SECONDS = 0.2
 _RESPONSE_TIMEOUT_SECONDS = 2.0
 """How long after the deadline of a wait the response to its last request may arrive."""
 _MAX_CONCURRENT_REQUESTS = 64
-_BINARY_MEDIA_TYPE = "application/octet-stream"
+BINARY_MEDIA_TYPE = "application/octet-stream"
 _SINGLE_REQUEST_HEADERS = {"Connection": "close"}
 """A node dates only the first request of a connection precisely."""
 _request_deadline = ContextVar("request_deadline", default=math.inf)
@@ -160,7 +160,7 @@ class Connection:
         method: str,
         path: str,
         body: bytes | None = None,
-        content_type: str = _BINARY_MEDIA_TYPE,
+        content_type: str = BINARY_MEDIA_TYPE,
         query: Mapping[str, Any] | None = None,
     ) -> T:
         return msgspec.json.decode(
@@ -172,10 +172,10 @@ class Connection:
         method: str,
         path: str,
         body: bytes | None = None,
-        content_type: str = _BINARY_MEDIA_TYPE,
+        content_type: str = BINARY_MEDIA_TYPE,
         query: Mapping[str, Any] | None = None,
     ) -> bytes:
-        return _read_content(self._send_request(self._build_request(method, path, body, content_type, query)))
+        return read_content(self._send_request(self._build_request(method, path, body, content_type, query)))
 
     def _build_request(
         self, method: str, path: str, body: bytes | None, content_type: str, query: Mapping[str, Any] | None
@@ -188,39 +188,39 @@ class Connection:
             return {}
         return {REQUEST_AGE_HEADER: format_request_age(self._command_start_seconds)}
 
-    def _put_concurrently(
-        self, bodies: Mapping[str, bytes], query: Mapping[str, Any], document_type: type[T]
-    ) -> list[T | PeermeanError]:
-        """Return the answer to each of `bodies`, which are by path. An interrupt closes their connections."""
+    def _send_concurrently(
+        self, keys: Sequence[str], build_request: Callable[[Self, str], httpx.Request]
+    ) -> dict[str, httpx.Response | PeermeanError]:
+        """Return the answer to the request of each of `keys`. An interrupt closes their connections."""
         import asyncio
 
-        if len(bodies) > _MAX_CONCURRENT_REQUESTS and self._command_start_seconds is None:
+        if len(keys) > _MAX_CONCURRENT_REQUESTS and self._command_start_seconds is None:
             with self._date_requests() as dated:  # Some wait for a free connection.
-                return dated._put_concurrently(bodies, query, document_type)
+                return dated._send_concurrently(keys, build_request)
 
-        async def put_body(http: httpx.AsyncClient, slots: asyncio.Semaphore, path: str) -> T | PeermeanError:
+        async def send_request(
+            http: httpx.AsyncClient, slots: asyncio.Semaphore, key: str
+        ) -> httpx.Response | PeermeanError:
             try:
                 async with slots:
-                    request = self._build_request("PUT", path, bodies[path], _BINARY_MEDIA_TYPE, query)
+                    request = build_request(self, key)
                     if self._command_start_seconds is not None:
                         tracer = RequestAgeTracer(self._command_start_seconds)
                         request.extensions["trace"] = tracer.handle_async_event
                     response = await http.send(request)
-                _log_upgrade_notice(response)
-                return msgspec.json.decode(_read_content(response), type=document_type)
             except httpx.TransportError as error:
                 return self._create_transport_error(error)
-            except PeermeanError as error:
-                return error
+            _log_upgrade_notice(response)
+            return response
 
-        async def put_bodies(stop: Future[None]) -> list[T | PeermeanError]:
+        async def send_requests(stop: Future[None]) -> list[httpx.Response | PeermeanError]:
             slots = asyncio.Semaphore(_MAX_CONCURRENT_REQUESTS)
             async with httpx.AsyncClient(**self._http_options) as http:
-                answers = asyncio.gather(*(put_body(http, slots, path) for path in bodies))
+                answers = asyncio.gather(*(send_request(http, slots, key) for key in keys))
                 asyncio.wrap_future(stop).add_done_callback(lambda _: answers.cancel())
                 return await answers
 
-        return run_on_thread(lambda stop: asyncio.run(put_bodies(stop)))
+        return dict(zip(keys, run_on_thread(lambda stop: asyncio.run(send_requests(stop))), strict=True))
 
     def _create_transport_error(self, error: httpx.TransportError) -> UnavailableError:
         if self._certificate_file and "CERTIFICATE_VERIFY_FAILED" in str(error):
@@ -249,7 +249,7 @@ def _log_upgrade_notice(response: httpx.Response) -> None:
         log_upgrade_notice(message)
 
 
-def _read_content(response: httpx.Response) -> bytes:
+def read_content(response: httpx.Response) -> bytes:
     """Raise the error class of a status other than success."""
     if response.is_success:
         return response.content

@@ -37,6 +37,7 @@ class AutomaticLightSessions(LightSessions):
         self.exports = ExportStore(self._store)
         self._consent = ConsentStore(self._store, self._find_withdrawn_session)
         self.manual_request_listeners.append(self._record_manual_request)
+        self.commit_listeners.append(lambda key: self._consent.revoke_withdrawal(key, self.get_spec(key)))
 
     def list_unfinished_sessions(self) -> list[SessionInfo]:
         unfinished = [key for key, info in self._listed.items() if not info.is_final]
@@ -102,7 +103,7 @@ class AutomaticLightSessions(LightSessions):
             return
         self.exports.mark_overridden(session_id)
         self._consent.approve_terms(session_id, spec)
-        self._consent.revoke_withdrawal(spec, self._consent.count_withdrawals(spec))
+        self._consent.prepare_revocation(session_id, spec)
         self._store.write(_get_topic_key(spec.topic), read_store_id(self._store))
 
     def _check_topic_confirmed(self, topic: str) -> None:

@@ -6,6 +6,7 @@ import msgspec
 
 from peermean.api.config import NodeConfig
 from peermean.api.documents import SUBMISSION_MEDIA_TYPE, NodeInfo, RosterInfo, RosterQuery
+from peermean.api.input_headers import InputHeaders
 from peermean.api.proposals import ProposalRequest
 from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError
 from peermean.files.costs.approved_terms import Upload
@@ -67,10 +68,13 @@ class LightHandlers(MemberHandlers):
         is_encoded = request.headers.get("Content-Type") == SUBMISSION_MEDIA_TYPE
         async with request.receive_upload() as data:
             upload = Upload(request.session_id, data, options, is_encoded)
-            return await self._sessions.submit_input(upload, allow_repeat, request.start_time)
+            return await self._sessions.submit_input(
+                upload, allow_repeat, request.start_time, InputHeaders.parse(request.headers)
+            )
 
     async def withdraw_input(self, request: Request) -> object:
-        return await self._sessions.withdraw_input(request.session_id, request.start_time)
+        wait_seconds = InputHeaders.parse(request.headers).wait_seconds
+        return await self._sessions.withdraw_input(request.session_id, request.start_time, wait_seconds)
 
     async def get_roster(self, request: Request) -> object:
         if (number := request.parse_query(RosterQuery).version) > self._process.rosters.latest.version:

@@ -1,10 +1,11 @@
 """Passes the requests of a light member's `Client` to its running app, or else handles them in-process."""
 
+import asyncio
 import re
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Mapping
-from contextlib import AbstractAsyncContextManager, nullcontext
+from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from functools import partial
 from typing import TypeVar, cast
 
@@ -12,8 +13,9 @@ import httpx
 
 from peermean.api.config import NodeConfig
 from peermean.api.documents import SessionInfo, SubmissionReceipt
+from peermean.api.input_headers import InputHeaders
 from peermean.api.interruption import run_on_thread
-from peermean.errors import NotFoundError, PeermeanError, UnavailableError
+from peermean.errors import NotFoundError, PeermeanError, RequestQueuedError, UnavailableError
 from peermean.files.costs.approved_terms import Upload
 from peermean.files.options import ReadOptions
 from peermean.light.app_address import AppAddress, find_running_app
@@ -22,9 +24,15 @@ from peermean.light.handlers import LightHandlers
 from peermean.light.process import LightProcess, run_operation
 from peermean.owner.endpoints import ENDPOINTS, Endpoint
 from peermean.owner.requests import Request, Response
+from peermean.protocol.status import RequestStatus
 
 POLL_INTERVAL_SECONDS = 2.0
 """Between two polls of a session for which the owner waits. Each one dials all gateways."""
+PROGRESS_INTERVAL_SECONDS = 0.5
+MAX_DEADLINE_SECONDS = 120.0
+"""A longer timeout is the client's default. It must not end an upload, which would then start anew."""
+_INPUT_OPERATIONS = ("submit_input", "withdraw_input")
+_STATUS_OPERATIONS = ("get_session", "list_sessions")
 
 T = TypeVar("T")
 
@@ -52,6 +60,9 @@ class LightTransport(httpx.BaseTransport, httpx.AsyncBaseTransport):
         """By default, httpx would load the trusted certificates for each request to the app."""
         self._last_poll: tuple[float, SessionInfo] | None = None
         """The time of the next poll, and the state that the last one has returned."""
+        self.request_statuses: list[RequestStatus] = []
+        """Of the queued requests, while an operation runs. Any thread may read it."""
+        self._has_queued_requests = False
 
     @property
     def has_running_app(self) -> bool:
@@ -84,33 +95,88 @@ class LightTransport(httpx.BaseTransport, httpx.AsyncBaseTransport):
         return response
 
     def submit_files(
-        self, files: Mapping[str, bytes], options: ReadOptions, allow_repeat: bool, headers: Mapping[str, str]
+        self,
+        files: Mapping[str, tuple[bytes, str | None]],
+        options: ReadOptions,
+        allow_repeat: bool,
+        headers: Mapping[str, str],
     ) -> dict[str, SubmissionReceipt | PeermeanError]:
-        """Separate requests would lock the store in turn, and so share no entry."""
+        """`files` has a content and a name by session ID. Separate requests would lock the store in turn."""
         self._last_poll, request = None, _LocalRequest("", httpx.Request("PUT", "/", headers=headers))
-        uploads = [Upload(session_id, data, options) for session_id, data in files.items()]
-        return self._run_operation(
-            lambda process: AutomaticLightSessions(process).submit_inputs(
-                uploads, allow_repeat, request.start_time
+        uploads = [Upload(session_id, data, options) for session_id, (data, _) in files.items()]
+        file_names = {session_id: name for session_id, (_, name) in files.items()}
+        wait_seconds = InputHeaders.parse(request.headers).wait_seconds
+        results = self._run_operation(
+            lambda _, sessions: sessions.submit_inputs(
+                uploads, allow_repeat, request.start_time, wait_seconds, file_names
             )
         )
+        if wait_seconds is None and not any(
+            isinstance(item, RequestQueuedError) for item in results.values()
+        ):
+            self._resume_requests(None)
+        return results
 
     def _run_request(self, operation: str, session_id: str, request: httpx.Request) -> object:
-        local_request = _LocalRequest(session_id, request)
+        """Also continue the requests that earlier commands have left in the queue.
 
-        def handle_request(process: LightProcess) -> Awaitable[object]:
-            handlers = LightHandlers(process, AutomaticLightSessions(process), self._config)
-            return handlers.handle_request(operation, local_request)
+        A command that only resolves an ID must not, because it may be about to replace one.
+        """
+        local_request, timeout_seconds = (
+            _LocalRequest(session_id, request),
+            request.extensions["timeout"]["read"],
+        )
+        upload_seconds = (
+            timeout_seconds if timeout_seconds and timeout_seconds < MAX_DEADLINE_SECONDS else None
+        )
+
+        def handle_request(process: LightProcess, sessions: AutomaticLightSessions) -> Awaitable[object]:
+            return LightHandlers(process, sessions, self._config).handle_request(operation, local_request)
 
         try:
-            return self._run_operation(handle_request, request.extensions["timeout"]["read"])
+            if operation in _INPUT_OPERATIONS:
+                result = self._run_operation(handle_request, upload_seconds)
+                if "Prefer" not in request.headers:
+                    self._resume_requests(upload_seconds)
+                return result
+            result = self._run_operation(handle_request, timeout_seconds)
+            is_status = operation in _STATUS_OPERATIONS and not request.url.params.get("id_prefix")
+            if is_status and self._resume_requests(upload_seconds):
+                return self._run_operation(handle_request, timeout_seconds)
+            return result
         except TimeoutError as error:
             raise UnavailableError("the light member's request has timed out; retry") from error
 
+    def _resume_requests(self, timeout_seconds: float | None) -> bool:
+        """Return whether there were any. A failure leaves them in the queue."""
+        if self._has_queued_requests:
+            with suppress(TimeoutError, PeermeanError):
+                self._run_operation(lambda _, sessions: sessions.resume_requests(), timeout_seconds)
+                return True
+        return False
+
     def _run_operation(
-        self, operation: Callable[[LightProcess], Awaitable[T]], timeout_seconds: float | None = None
+        self,
+        operation: Callable[[LightProcess, AutomaticLightSessions], Awaitable[T]],
+        timeout_seconds: float | None = None,
     ) -> T:
-        return run_on_thread(partial(run_operation, self._config, operation), timeout_seconds)
+        async def run_with_progress(process: LightProcess) -> T:
+            sessions = AutomaticLightSessions(process)
+            progress_task = asyncio.create_task(self._publish_progress(sessions))
+            try:
+                result = await operation(process, sessions)
+            finally:
+                progress_task.cancel()
+                self.request_statuses = []
+            self._has_queued_requests = sessions.has_queued_requests
+            return result
+
+        return run_on_thread(partial(run_operation, self._config, run_with_progress), timeout_seconds)
+
+    async def _publish_progress(self, sessions: AutomaticLightSessions) -> None:
+        while True:
+            await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
+            self.request_statuses = sessions.describe_queued_requests()
 
     def _wait_for_session(
         self, poll_session: Callable[[], object], session_id: str, deadline_seconds: float

@@ -217,6 +217,8 @@ class LightSessionQueries(MemberSessions):
             await self._check_state_copies()
         engines: dict[bytes, LightEngine] = {}
         for info in unfinished:
+            if info.latest_request and not info.latest_request.may_switch_off:
+                continue  # It is pending, whatever the holders have.
             if info.input_state == "pending" or not self._store.read(COMPLETE_KEY):
                 engine = self._process.get_engine(await self._rosters.load_version(info.roster_version))
                 engine.read_register(session_id := bytes.fromhex(info.id))
@@ -231,9 +233,10 @@ class LightSessionQueries(MemberSessions):
         for key, engine in engines.items():
             if engine.entry.reader.is_register_known(key):
                 state = engine.entry.reader.get_input_state(key).value
-                verified[key.hex()] = replace(
-                    verified[key.hex()], input_state=state, has_input=state != "none"
+                info = (
+                    self.get_session(key.hex()) if key.hex() in self._session_rosters else verified[key.hex()]
                 )
+                verified[key.hex()] = replace(info, input_state=state, has_input=state != "none")
             elif verified[key.hex()].status != "open" or await self._fetch_admission_proof(
                 engine.roster, key
             ):
@@ -334,6 +337,7 @@ def _add_own_state(info: SessionInfo, engine: LightEngine, record: SessionRecord
             info, status="refused" if record.refusal else "done", reason=record.refusal, phase="finished"
         )
     own_state = {name: getattr(record, name) for name in ("has_input", "is_counted", "exclusion_reason")}
+    own_state["latest_request"], own_state["committed_request"] = engine.inputs.describe_requests(record)
     closes_at = format_close_time(record.closes_at)
     return replace(info, input_state=engine.get_input_status(record), closes_at=closes_at, **own_state)
 

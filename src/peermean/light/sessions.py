@@ -3,7 +3,7 @@
 import asyncio
 import dataclasses
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from functools import partial
 from itertools import filterfalse
 from typing import TypeVar
@@ -13,7 +13,8 @@ from msgspec.structs import replace
 
 from peermean.api import light
 from peermean.api.documents import SessionInfo, SessionListQuery, SubmissionReceipt
-from peermean.errors import ConflictError, PeermeanError, UnavailableError
+from peermean.api.input_headers import InputHeaders
+from peermean.errors import ConflictError, NotFoundError, PeermeanError, RequestQueuedError, UnavailableError
 from peermean.files.costs.approved_terms import TermsStore, Upload
 from peermean.files.costs.submissions import ParsedFile, build_preview
 from peermean.files.options import ReadOptions
@@ -23,98 +24,170 @@ from peermean.light.session_queries import LightSession, LightSessionQueries, re
 from peermean.light.state_copies import record_request
 from peermean.light.store import COMPLETE_KEY
 from peermean.membership.roster import FAULT_BOUND
-from peermean.protocol.chain.inputs import ConfirmationCallback
-from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS, PROPAGATION_SECONDS
+from peermean.owner.period_sessions import check_result_is_possible
+from peermean.protocol.chain.inputs import REQUEST_PREFIX
+from peermean.protocol.chain.request_status import create_error
+from peermean.protocol.core.timeouts import PROPAGATION_SECONDS
 from peermean.protocol.light.engine import LightEngine
 from peermean.protocol.light.proofs import AdmissionProof
 from peermean.protocol.lineage.restrictions import create_restriction_error, find_restriction
+from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.sessions.exposure import SECONDS_PER_DAY, WINDOW_DAYS, StandingRequest
+from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sessions.request_rules import (
     create_closed_error,
     decode_submission,
     validate_encoded_submission,
 )
+from peermean.protocol.status import RequestStatus
 from peermean.statistics.repeats.exposure_report import Exposure
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 
-_POLL_SECONDS = 0.01
-_ADMISSION_POLL_SECONDS = 0.2
-_REFUSAL_POLL_SECONDS = 0.5
+MAX_CONCURRENT_QUERY_COUNT = 3
+"""A gateway drops a member's further queries while it has four."""
+MAX_ADMISSION_WAIT_SECONDS = 3 * PROPAGATION_SECONDS
+"""For a request that an earlier call has left in the queue."""
+_POLL_SECONDS = 0.2
+_NO_HEADERS = InputHeaders()
 
 T = TypeVar("T")
+Item = TypeVar("Item")
 
 
 class LightSessions(LightSessionQueries):
+    """`start_time` is when the owner began a request, in Unix nanoseconds."""
+
     def __init__(self, process: LightProcess) -> None:
         super().__init__(process)
         self.manual_request_listeners: list[Callable[[str, bool], None]] = []
         """Each gets the session's ID, and False for a withdrawal. Its writes commit with the request."""
+        self.commit_listeners: list[Callable[[str], None]] = [self._requests.record_commit]
+        """Each gets the ID of a session whose manual request has committed."""
+        self._query_slots = asyncio.Semaphore(MAX_CONCURRENT_QUERY_COUNT)
 
-    async def submit_input(self, upload: Upload, allow_repeat: bool, start_time: int) -> SubmissionReceipt:
-        """`start_time` is when the owner began the request, in Unix nanoseconds."""
-        result = (await self.submit_inputs([upload], allow_repeat, start_time))[upload.session_id]
-        if isinstance(result, PeermeanError):
+    @property
+    def has_queued_requests(self) -> bool:
+        return bool(self._list_queued_sessions())
+
+    def describe_queued_requests(self) -> list[RequestStatus]:
+        """Return those whose sessions this process has read."""
+        session_ids = filter(self._session_rosters.__contains__, self._list_queued_sessions())
+        return list(filter(None, (self.get_session(key).latest_request for key in session_ids)))
+
+    async def submit_input(
+        self, upload: Upload, allow_repeat: bool, start_time: int, headers: InputHeaders = _NO_HEADERS
+    ) -> SubmissionReceipt:
+        results = await self.submit_inputs(
+            [upload], allow_repeat, start_time, headers.wait_seconds, {upload.session_id: headers.file_name}
+        )
+        if isinstance(result := results[upload.session_id], PeermeanError):
             raise result
         return result
 
     async def submit_inputs(
-        self, uploads: Sequence[Upload], allow_repeat: bool, start_time: int
+        self,
+        uploads: Sequence[Upload],
+        allow_repeat: bool,
+        start_time: int,
+        wait_seconds: float | None = None,
+        file_names: Mapping[str, str | None] | None = None,
     ) -> dict[str, SubmissionReceipt | PeermeanError]:
         """Return a receipt or an error by session ID. The valid inputs share their entries."""
         results: dict[str, SubmissionReceipt | PeermeanError] = {}
         prepared: dict[str, tuple[LightSession, ParsedFile]] = {}
+        sessions = await self._run_queries(self._find_writable_session, [item.session_id for item in uploads])
         settled_queries: list[SessionListQuery] = []
-        for upload in uploads:
-            session_id = upload.session_id
+        if found := [session for session in sessions if isinstance(session, LightSession)]:
+            await self._check_state_copies()
+            queries = {repr(query): query for item in found for query in self._list_lock_queries(item.info)}
+            await self._run_queries(partial(self._settle_query, settled_queries), queries.values())
+        for upload, session in zip(uploads, sessions, strict=True):
             try:
-                session, parsed = await self._prepare_input(upload, settled_queries)
-                if not session.is_open:
+                if isinstance(session, PeermeanError):
+                    raise session
+                parsed = await self._prepare_input(session, upload, settled_queries)
+                if session.is_open:
+                    self._requests.check_order(upload.session_id, start_time)
+                    session.engine.check_input(session.record, parsed.submission, allow_repeat)
+                    prepared[upload.session_id] = session, parsed
+                else:
                     await self._check_repeat(session, parsed.submission)
-                    results[session_id] = _create_receipt(session, parsed, None)
-                    continue
-                self._requests.check_order(session_id, start_time)
-                session.engine.check_input(session.record, parsed.submission, allow_repeat)
-                await self._open_session(session)
-                await self._wait_until_ready(session.engine)
-                prepared[session_id] = session, parsed
+                    results[upload.session_id] = _create_receipt(session, parsed, None)
             except PeermeanError as error:
-                results[session_id] = error
+                results[upload.session_id] = error
 
         async def write_input(session_id: str, session: LightSession, parsed: ParsedFile) -> None:
+            headers = InputHeaders(wait_seconds, (file_names or {}).get(session_id))
             try:
-                results[session_id] = await self._write_input(session, parsed, allow_repeat, start_time)
+                results[session_id] = await self._write_input(
+                    session, parsed, allow_repeat, start_time, headers
+                )
             except PeermeanError as error:
                 results[session_id] = error
 
         if prepared:
+            await self._open_sessions([session for session, _ in prepared.values()])
             await record_request(self._store, self._gateways, self._rosters)
         await asyncio.gather(*(write_input(key, *item) for key, item in prepared.items()))
         return {upload.session_id: results[upload.session_id] for upload in uploads}
 
+    async def resume_requests(self) -> None:
+        """Drive the stored requests, until each has ended, is blocked or lacks its admission."""
+        await self._check_state_copies()
+        sessions, session_ids = [], self._list_queued_sessions()
+        for key, found in zip(
+            session_ids, await self._run_queries(self._find_session, session_ids), strict=True
+        ):
+            if isinstance(found, NotFoundError):
+                await self._settle_lost_session(key)
+            elif isinstance(found, LightSession) and not found.info.is_final:
+                sessions.append(found)
+                self._follow_commits(found.engine)
+                found.engine.resume_requests()
+                if found.info.status == "running":  # Its holders would refuse its whole batch.
+                    found.engine.inputs.abandon_request(found.record.session_id, WriteResult.CLOSED)
+        await self._open_sessions([item for item in sessions if _is_advancing(item)])
+        deadline_seconds = time.monotonic() + MAX_ADMISSION_WAIT_SECONDS
+        while sessions := [item for item in sessions if _is_advancing(item)]:
+            if time.monotonic() > deadline_seconds and not any(map(_is_admitted, sessions)):
+                break
+            await asyncio.sleep(_POLL_SECONDS)
+            await asyncio.gather(*map(self._follow_request, sessions))
+        await self.wait_until_durable()
+
     async def preview_file(self, upload: Upload, allow_repeat: bool) -> SubmissionPreview:
         """A preview requests no admission, so it reports the limits only of an admitted session."""
         session_id = upload.session_id
-        session, parsed = await self._prepare_input(upload, [])
+        session = await self._find_writable_session(session_id)
+        await self._check_state_copies()
+        parsed = await self._prepare_input(session, upload, [])
         if not session.is_open:
             await self._check_repeat(session, parsed.submission)
             return build_preview(self.get_spec(session_id), parsed)
         exposure = session.engine.check_input(session.record, parsed.submission, allow_repeat)
         if proof := await self._fetch_admission(session):
             session.engine.open_session(session.record, proof)
-            parsed = _report_limits(session, parsed)
-        return replace(build_preview(self.get_spec(session_id), parsed), exposure=exposure)
+        return replace(
+            build_preview(self.get_spec(session_id), _report_limits(session, parsed)), exposure=exposure
+        )
 
-    async def withdraw_input(self, session_id: str, start_time: int) -> SessionInfo:
+    async def withdraw_input(
+        self, session_id: str, start_time: int, wait_seconds: float | None = None
+    ) -> SessionInfo:
         session = await self._find_writable_session(session_id)
+        await self._check_state_copies()
         if not session.is_open:
             await self._check_repeat(session, None)
             return session.info
         self._requests.check_order(session_id, start_time)
-        await self._open_session(session)
+        await self._open_sessions([session])
         await record_request(self._store, self._gateways, self._rosters)
-        await self._write_request(session, partial(session.engine.withdraw_input, session.record), start_time)
-        return (await self._load_session(session.info)).info
+        self._requests.check_order(session_id, start_time)
+        session.engine.withdraw_input(session.record, None)
+        return await self._wait_for_commit(
+            session, start_time, wait_seconds, partial(self.get_session, session_id)
+        )
 
     async def _store_automatic_input(
         self,
@@ -125,18 +198,18 @@ class LightSessions(LightSessionQueries):
     ) -> SubmissionReceipt:
         """Return right after storing the request. `check_current` runs right before that, and may raise."""
         session = await self._find_writable_session(session_id)
+        await self._check_state_copies()
         if not session.is_open:
             raise create_closed_error(session.record)
         self._check_restrictions(session)
         await self._settle_locks(session.info, [])
-        session.engine.check_input(session.record, parsed.submission, False)
-        await self._open_session(session)
-        await self._wait_until_ready(session.engine)
+        session.engine.check_input(session.record, parsed.submission, False, standing)
+        await self._open_sessions([session])
         await record_request(self._store, self._gateways, self._rosters)
         check_current()
-        exposure = session.engine.submit_input(session.record, parsed.submission, False, lambda _: None)
+        exposure = session.engine.submit_input(session.record, parsed.submission, False, None, standing)
         self._requests.record_automatic_request(session_id)
-        return _create_receipt(session, _report_limits(session, parsed), exposure)
+        return _create_receipt(session, parsed, exposure)
 
     async def _check_repeat(self, session: LightSession, submission: Submission | None) -> None:
         """Raise unless the closed session has `submission`, or for None a withdrawal."""
@@ -148,12 +221,13 @@ class LightSessions(LightSessionQueries):
         session.engine.check_repeat(record, submission)
 
     async def _prepare_input(
-        self, upload: Upload, settled_queries: list[SessionListQuery]
-    ) -> tuple[LightSession, ParsedFile]:
-        session_id = upload.session_id
-        session, spec = await self._find_writable_session(session_id), self.get_spec(session_id)
+        self, session: LightSession, upload: Upload, settled_queries: list[SessionListQuery]
+    ) -> ParsedFile:
+        spec = self.get_spec(upload.session_id)
         self._check_restrictions(session)
         await self._settle_locks(session.info, settled_queries)
+        await check_result_is_possible(self, upload.session_id, self._process.identity.name)
+        is_strict = session.engine.roster.policy.organizer_limits.approve_changed_terms
 
         async def read_upload(terms: SessionSpec, options: ReadOptions, checks_limits: bool) -> ParsedFile:
             if not upload.is_encoded:
@@ -163,7 +237,7 @@ class LightSessions(LightSessionQueries):
             validate_encoded_submission(terms, submission, checks_limits)
             return ParsedFile(submission)
 
-        return session, await TermsStore(self._store).read_input(spec, upload, read_upload)
+        return await TermsStore(self._store).read_input(spec, upload, read_upload, is_strict)
 
     def _check_restrictions(self, session: LightSession) -> None:
         session_id, spec = session.info.id, self.get_spec(session.info.id)
@@ -181,22 +255,26 @@ class LightSessions(LightSessionQueries):
         A replaced or outdated store also charges the topic's results of the last year to the exposure budget.
         The files of one operation share `settled_queries`.
         """
+        for query in filterfalse(settled_queries.__contains__, self._list_lock_queries(info)):
+            await self._settle_query(settled_queries, query)
+
+    def _list_lock_queries(self, info: SessionInfo) -> list[SessionListQuery]:
         queries = [SessionListQuery(topic=info.topic, period=info.period, normalize=True)]
-        topic_query = SessionListQuery(topic=info.topic)
         if not self._store.read(COMPLETE_KEY):
-            queries.append(topic_query)
-        queries += [
-            SessionListQuery(id_prefix=key) for key in self._requests.list_sessions() if key != info.id
-        ]
-        for query in filterfalse(settled_queries.__contains__, queries):
-            others = (await self._lister.poll_sessions(query, is_optional=True)).sessions
-            if query.id_prefix and not others:
-                await self._settle_lost_session(query.id_prefix)
-            for other in filter(self._may_be_charged, others) if query is topic_query else others:
-                if other.is_final:
-                    await self._load_session(other)
-                    self._requests.delete_request(other.id)
-            settled_queries.append(query)
+            queries.append(SessionListQuery(topic=info.topic))
+        other_ids = (key for key in self._requests.list_sessions() if key != info.id)
+        return queries + [SessionListQuery(id_prefix=key) for key in other_ids]
+
+    async def _settle_query(self, settled_queries: list[SessionListQuery], query: SessionListQuery) -> None:
+        others = (await self._lister.poll_sessions(query, is_optional=True)).sessions
+        if query.id_prefix and not others:
+            await self._settle_lost_session(query.id_prefix)
+        is_topic_query = query.topic is not None and query.period is None
+        for other in filter(self._may_be_charged, others) if is_topic_query else others:
+            if other.is_final:
+                await self._load_session(other)
+                self._requests.delete_request(other.id)
+        settled_queries.append(query)
 
     def _may_be_charged(self, info: SessionInfo) -> bool:
         last_seconds = max(self._lister.announcement_times[info.id], info.finished_at or 0)
@@ -214,7 +292,7 @@ class LightSessions(LightSessionQueries):
                 self._requests.delete_request(session_id)
 
     async def _find_writable_session(self, session_id: str) -> LightSession:
-        """Return a session that is open or has a request to repeat. Check whether the store is complete."""
+        """Return a session that is open or has a request to repeat."""
         session = await self._find_session(session_id)
         if not (session.is_open or session.engine.submissions.has_owner_request(session.record)):
             raise create_closed_error(session.record)
@@ -223,7 +301,7 @@ class LightSessions(LightSessionQueries):
                 f"session {session_id} was announced while this member had a key that it has lost, so its "
                 "input there can no longer change"
             )
-        await self._check_state_copies()
+        self._follow_commits(session.engine)
         return session
 
     async def _fetch_admission(self, session: LightSession) -> AdmissionProof | None:
@@ -235,65 +313,127 @@ class LightSessions(LightSessionQueries):
         agreed = (item for item in claims if claims.count(item) > FAULT_BOUND)
         return next(map(proof.replace_generations, agreed), None)
 
-    async def _open_session(self, session: LightSession) -> None:
-        started_at_seconds = time.monotonic()
-        while (proof := await self._fetch_admission(session)) is None:
-            elapsed_seconds = time.monotonic() - started_at_seconds
-            if elapsed_seconds > INPUT_CALL_SECONDS:
-                raise UnavailableError(f"the nodes have not admitted session {session.info.id} yet; retry")
-            if not (current := await self._find_session(session.info.id)).is_open:
-                raise create_closed_error(current.record)
-            if elapsed_seconds > PROPAGATION_SECONDS:
-                session.engine.request_admission(session.record)
-            await asyncio.sleep(_ADMISSION_POLL_SECONDS)
-        session.engine.open_session(session.record, proof)
+    async def _run_queries(
+        self, query: Callable[[Item], Awaitable[T]], items: Iterable[Item]
+    ) -> list[T | PeermeanError]:
+        """Return the result or the error of `query` for each of `items`. Their round trips overlap."""
 
-    async def _wait_until_ready(self, engine: LightEngine) -> None:
-        deadline_seconds = time.monotonic() + INPUT_CALL_SECONDS
-        while not engine.is_ready:
-            self._rosters.check_not_refused()
-            if time.monotonic() > deadline_seconds:
-                raise UnavailableError("too few issuers have sent prekeys, so the input is unchanged; retry")
-            await asyncio.sleep(_POLL_SECONDS)
+        async def run_query(item: Item) -> T | PeermeanError:
+            try:
+                async with self._query_slots:
+                    return await query(item)
+            except PeermeanError as error:
+                return error
+
+        return await asyncio.gather(*map(run_query, items))
+
+    async def _open_sessions(self, sessions: list[LightSession]) -> None:
+        """Open the admitted ones at once, so that their requests share an entry."""
+        sessions = [session for session in sessions if not _is_admitted(session)]
+        for session, proof in zip(
+            sessions, await self._run_queries(self._fetch_admission, sessions), strict=True
+        ):
+            if isinstance(proof, AdmissionProof) and session.record.finished_at is None:
+                session.engine.open_session(session.record, proof)
+
+    async def _follow_request(self, session: LightSession) -> None:
+        """Give the engine what only the gateways know about a queued request. Call it repeatedly."""
+        inputs, session_id = session.engine.inputs, session.record.session_id
+        if self._rosters.is_refused:
+            inputs.abandon_request(session_id, WriteResult.UNAVAILABLE)
+        elif not _is_admitted(session):
+            await self._open_sessions([session])
+        if _is_admitted(session) or inputs.is_settled(session_id):
+            return
+        (current,) = await self._run_queries(self._find_session, [session.info.id])
+        if isinstance(current, LightSession) and current.info.status == "running":
+            inputs.abandon_request(session_id, WriteResult.CLOSED)
+        elif (
+            request := session.record.latest_request
+        ) and time.time() > request.requested_at + PROPAGATION_SECONDS:
+            session.engine.request_admission(session.record)
+
+    def _follow_commits(self, engine: LightEngine) -> None:
+        if self._handle_commit not in engine.inputs.commit_listeners:
+            engine.inputs.commit_listeners.append(self._handle_commit)
+
+    def _handle_commit(self, record: SessionRecord) -> None:
+        for listener in self.commit_listeners:
+            listener(record.session_id.hex())
+
+    def _list_queued_sessions(self) -> list[str]:
+        keys = self._store.list_keys("roster/")
+        return [key.rpartition("/")[2] for key in keys if f"/{REQUEST_PREFIX}" in key]
 
     async def _write_input(
-        self, session: LightSession, parsed: ParsedFile, allow_repeat: bool, start_time: int
+        self,
+        session: LightSession,
+        parsed: ParsedFile,
+        allow_repeat: bool,
+        start_time: int,
+        headers: InputHeaders,
     ) -> SubmissionReceipt:
-        submit = partial(session.engine.submit_input, session.record, parsed.submission, allow_repeat)
-        exposure = await self._write_request(session, submit, start_time)
+        self._requests.check_order(session.info.id, start_time)
+        exposure = session.engine.submit_input(
+            session.record, parsed.submission, allow_repeat, None, file_name=headers.file_name
+        )
         if parsed.options_to_save is not None:
             self.uploads.save_options(session.record.topic, parsed.options_to_save)
-        return _create_receipt(session, _report_limits(session, parsed), exposure)
+        get_receipt = partial(_create_receipt, session, parsed, exposure)
+        return await self._wait_for_commit(session, start_time, headers.wait_seconds, get_receipt)
 
-    async def _write_request(
-        self, session: LightSession, request: Callable[[ConfirmationCallback], T], start_time: int
+    async def _wait_for_commit(
+        self,
+        session: LightSession,
+        start_time: int,
+        wait_seconds: float | None,
+        get_document: Callable[[], T],
     ) -> T:
-        """Call `record_request` first. Requests that begin in one iteration of the loop share an entry."""
+        """Call it right after storing a request. Those of one iteration of the loop share an entry."""
         verdict: asyncio.Future[PeermeanError | None] = asyncio.Future()
-        result = request(verdict.set_result)
+        session.engine.inputs.add_callback(session.record.session_id, verdict.set_result, wait_seconds)
         self._requests.record_start(session.info.id, start_time)
         for listener in self.manual_request_listeners:
             listener(session.info.id, session.record.has_input)
-        while not verdict.done():
-            await asyncio.wait([verdict], timeout=_REFUSAL_POLL_SECONDS)
-            if self._rosters.is_refused:
-                session.engine.inputs.end_call(session.record.session_id)
-        if error := verdict.result():
-            if session.engine.get_input_status(session.record) != "pending":
-                self._rosters.check_not_refused()
-            raise type(error)(str(error).replace("keep the node running, and retry", "repeat the request"))
-        self._requests.record_commit(session.info.id)
-        return result
+        while not (await asyncio.wait([verdict], timeout=_POLL_SECONDS))[0]:
+            await self._follow_request(session)
+        error = verdict.result()
+        if isinstance(error, RequestQueuedError) and wait_seconds is None:
+            await self._run_queries(
+                self._find_session, [session.info.id]
+            )  # Its holders refuse a finished one.
+            if (request := self.get_session(session.info.id).latest_request) and request.state == "dropped":
+                error = create_error(session.record.session_id, WriteResult.CLOSED)
+        elif isinstance(error, RequestQueuedError):
+            error.document = get_document()
+        await self.wait_until_durable()
+        if error is None:
+            return get_document()
+        if session.engine.get_input_status(session.record) != "pending":
+            self._rosters.check_not_refused()
+        raise error
 
 
 def _create_receipt(
     session: LightSession, parsed: ParsedFile, exposure: Exposure | None
 ) -> SubmissionReceipt:
-    report = msgspec.structs.asdict(parsed.report)
+    report = msgspec.structs.asdict(_report_limits(session, parsed).report)
     return SubmissionReceipt(session.info.id, int(parsed.submission.present.sum()), exposure, **report)
 
 
+def _is_admitted(session: LightSession) -> bool:
+    return session.record.session_id in session.engine.plans
+
+
+def _is_advancing(session: LightSession) -> bool:
+    record = session.engine.registry.read_required_record(session.record.session_id)
+    request, _ = session.engine.inputs.describe_requests(record)
+    return request is not None and not (request.may_switch_off or request.is_blocked)
+
+
 def _report_limits(session: LightSession, parsed: ParsedFile) -> ParsedFile:
+    if not _is_admitted(session):
+        return parsed
     plan, submission = session.engine.plans[session.record.session_id], parsed.submission
     limits, lane_count = plan.preview_limits(submission), plan.count_lanes_without_band(submission)
     report = replace(parsed.report, limits=limits, lane_count_without_band=lane_count)

@@ -9,7 +9,6 @@ input even if it serves none of them. The organizer thus gets only a part of wha
 """
 
 import contextlib
-from collections import Counter
 from collections.abc import Callable
 from functools import lru_cache
 
@@ -26,6 +25,7 @@ from peermean.statistics.spec import UNENCODED_GRACE_SECONDS, SessionSpec, encod
 
 _APPROVED_TERMS_PREFIX = "node/approved-terms/"
 _WITHDRAWN_PERIOD_PREFIX = "node/withdrawn-periods/"
+_REVOCATION_PREFIX = "node/withdrawal-revocations/"
 _LATEST_SESSION_NAME = "latest"
 _PREVIOUS_SESSION_NAME = "previous"
 _APPROVED, _REVOKED = b"1", b"revoked"
@@ -44,9 +44,6 @@ class ConsentStore(TermsStore):
         super().__init__(store)
         self._store: MemberStore = store
         self._find_withdrawn_session = lru_cache(maxsize=1024)(find_withdrawn_session)
-        self._withdrawal_counts: Counter[str] = Counter()
-        self._withdrawal_histories: dict[str, dict[int, bytes | None]] = {}
-        """Per period's key, its value at each count of withdrawals, without those that were undone."""
 
     def approve_terms(self, session_id: str, spec: SessionSpec) -> None:
         """Record the owner's submission. A withdrawal revokes what it has added to the topic's approvals."""
@@ -59,28 +56,22 @@ class ConsentStore(TermsStore):
             self._store.write(prefix + _PREVIOUS_SESSION_NAME, latest_id or session_id.encode())
             self._store.write(prefix + _LATEST_SESSION_NAME, session_id.encode())
 
-    def count_withdrawals(self, spec: SessionSpec) -> int:
-        """Return the number of withdrawals from the topic and period in this process."""
-        return self._withdrawal_counts[_get_withdrawal_key(spec)]
+    def prepare_revocation(self, session_id: str, spec: SessionSpec) -> None:
+        """Let the session's submission revoke the period's withdrawal, if it commits before another one."""
+        if self._find_withdrawal(spec) is not None:
+            self._store.write(_get_revocation_key(spec), session_id.encode())
 
-    def revoke_withdrawal(self, spec: SessionSpec, withdrawal_count: int) -> bool:
-        """Record a committed submission, unless a withdrawal has followed it. Return whether that wrote.
+    def revoke_withdrawal(self, session_id: str, spec: SessionSpec) -> None:
+        """Call it once a manual request to the session has committed."""
+        if self._store.read(key := _get_revocation_key(spec)) == session_id.encode():
+            self._store.delete_prefix(key)
+            self._store.write(_get_withdrawal_key(spec), _REVOKED)
 
-        `withdrawal_count` is the result of `count_withdrawals` when the submission was stored.
-        """
-        if self.count_withdrawals(spec) != withdrawal_count or self._find_withdrawal(spec) is None:
-            return False
-        self._store.write(key := _get_withdrawal_key(spec), _REVOKED)
-        self._withdrawal_histories.setdefault(key, {})[withdrawal_count] = _REVOKED
-        return True
-
-    def record_withdrawal(self, session_id: str, spec: SessionSpec) -> Callable[[bool], None]:
-        """Return a function that restores the approvals, and with `reopens_period` the period's record."""
-        period_key, encoded_id = _get_withdrawal_key(spec), session_id.encode()
-        history = self._withdrawal_histories.setdefault(period_key, {0: self._store.read(period_key)})
-        self._withdrawal_counts[period_key] += 1
-        history[count := self._withdrawal_counts[period_key]] = encoded_id
-        self._store.write(period_key, encoded_id)
+    def record_withdrawal(self, session_id: str, spec: SessionSpec) -> None:
+        """It shows what the owner wants, so it also holds if the session closes before its commit."""
+        encoded_id = session_id.encode()
+        self._store.write(_get_withdrawal_key(spec), encoded_id)
+        self._store.delete_prefix(_get_revocation_key(spec))
         keys = _get_terms_key(spec), _get_period_format_key(spec)
         values = {key: _REVOKED for key in keys if self._store.read(key) == encoded_id}
         prefix = _get_topic_prefix(spec)
@@ -89,22 +80,6 @@ class ConsentStore(TermsStore):
             values[prefix + _LATEST_SESSION_NAME] = previous_id
         for key, value in values.items():
             self._store.write(key, value)
-
-        def undo_withdrawal(reopens_period: bool) -> None:
-            for key, value in values.items():
-                if self._store.read(key) == value:
-                    self._store.write(key, encoded_id)
-            if not reopens_period:
-                return
-            for number, recorded_id in list(history.items()):
-                if number >= count and recorded_id == encoded_id:  # The later ones have shared its call.
-                    del history[number]
-            if latest_value := history[max(history)]:
-                self._store.write(period_key, latest_value)
-            else:
-                self._store.delete_prefix(period_key)
-
-        return undo_withdrawal
 
     def check_not_withdrawn(self, spec: SessionSpec) -> None:
         """A withdrawal covers every session with its topic and period, until the owner submits to one."""
@@ -177,6 +152,10 @@ class ConsentStore(TermsStore):
             f"the session's lanes, ranges or parameters are not approved for topic {spec.topic!r}; "
             "review them and submit to this session yourself, which approves them for later periods"
         )
+
+
+def _get_revocation_key(spec: SessionSpec) -> str:
+    return _REVOCATION_PREFIX + _get_withdrawal_key(spec).rpartition("/")[2]
 
 
 def _get_withdrawal_key(spec: SessionSpec) -> str:

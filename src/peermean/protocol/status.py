@@ -4,6 +4,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from peermean.errors import RequestQueuedError
+
 Status = Literal["open", "running", "delayed", "refused", "done"]
 InputStatus = Literal["none", "pending", "committed"]
 RequestKind = Literal["submission", "correction", "withdrawal"]
@@ -30,6 +32,13 @@ _REQUEST_STATE_HELP = (
     "queued, sending: it is stored, and continues by itself. unconfirmed: the session's outcome decides "
     "whether it counts. dropped: the session closed first. replaced: by a request of another copy of this "
     "member. Like a failed one, those two never count."
+)
+_NODE_ADVICE = (
+    "It continues by itself, and nothing more needs doing, but do not switch off or quit while it is pending"
+)
+_LIGHT_ADVICE = (
+    "It continues while `peermean app` runs, and with the next `peermean session status`, so run one of them "
+    "until it is no longer pending. It does not advance while this computer is off"
 )
 
 
@@ -89,3 +98,11 @@ class SessionStatus(msgspec.Struct, frozen=True):
     @property
     def is_final(self) -> bool:
         return self.status in FINAL_STATUSES
+
+
+def create_queued_error(session_id: str, reason: str | None, is_light: bool) -> RequestQueuedError:
+    """Return the answer to a caller that stops waiting for a request which continues."""
+    return RequestQueuedError(
+        f"the request to session {session_id} is stored and queued, but not committed yet"
+        f"{f': {reason}' if reason else ''}. {_LIGHT_ADVICE if is_light else _NODE_ADVICE}"
+    )

@@ -4,11 +4,12 @@ import itertools
 
 import pytest
 
-from peermean.errors import ConflictError, LimitExceededError, UnavailableError
+from peermean.errors import ConflictError, LimitExceededError, RequestQueuedError, UnavailableError
 from peermean.protocol.chain.chain import Chain
 from peermean.protocol.chain.inputs import AUTOMATIC_RETRY_SECONDS
 from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.slots import compute_consensus_id
+from peermean.protocol.core.timeouts import OUTAGE_SECONDS
 from peermean.protocol.engine.status import UNKNOWN_INPUT_REASON
 from peermean.protocol.entry.submitter import Submitter
 from peermean.protocol.register.attempts import WriteResult
@@ -49,6 +50,13 @@ def wait_for_input_state(network, session_id, expected_state):
 def finish_session(network, session_id):
     network.close_session(session_id)
     return network.wait_for_result(session_id)
+
+
+def close_without_member(network, session_id):
+    """Heal the partition of `MEMBER` once the others have the outcome."""
+    network.close_session(session_id)
+    network.simulation.wait_until_final(session_id, OTHERS)
+    network.simulation.heal()
 
 
 def submit_automatic_input(network, session_id, revision=0):
@@ -95,7 +103,7 @@ def test_overlapping_requests_are_all_acknowledged_and_the_last_counts(network, 
 
 @pytest.mark.parametrize("is_withdrawal", [False, True])
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_request_that_reaches_no_holder_is_undone(network, is_withdrawal, is_restarted):
+def test_request_that_misses_the_close_is_undone(network, is_withdrawal, is_restarted):
     session_id = network.open_session(mode="protected")
     exposure = get_owner(network).build_exposure_report()
     network.simulation.partition([MEMBER], OTHERS)
@@ -104,42 +112,40 @@ def test_request_that_reaches_no_holder_is_undone(network, is_withdrawal, is_res
         if is_withdrawal
         else network.submit_input(MEMBER, session_id, revision=1)
     )
-    network.simulation.run_for(1)
-    assert get_stored_revision(network, session_id) == (None if is_withdrawal else 1)
+    with pytest.raises(RequestQueuedError, match="11 of the 12 nodes"):
+        network.wait_for_acknowledgement(call)
     if is_restarted:
         network.simulation.restart(MEMBER)
-    else:
-        with pytest.raises(UnavailableError, match="is unchanged"):
-            network.wait_for_acknowledgement(call)
-    network.simulation.heal()
-    wait_for_input_state(network, session_id, "committed")
+    assert get_stored_revision(network, session_id) == (None if is_withdrawal else 1)
+    close_without_member(network, session_id)
+    assert network.wait_for_result(session_id) == MEMBERS
     assert get_stored_revision(network, session_id) == 0
     assert get_owner(network).build_exposure_report() == exposure
-    assert finish_session(network, session_id) == MEMBERS
     assert MEMBER in network.history.sessions[session_id].report_digests
+    status = network.get_status(MEMBER, session_id)
+    assert (status.latest_request.state, status.committed_request.kind) == ("dropped", "submission")
 
 
-def test_failed_first_submission_releases_its_period_and_its_exposure(network):
+def test_dropped_first_submission_releases_its_period_and_its_exposure(network):
     session_id = network.open_session(OTHERS, period="may", mode="protected")
     exposure = get_owner(network).build_exposure_report()
     network.simulation.partition([MEMBER], OTHERS)
-    with pytest.raises(UnavailableError, match="is unchanged"):
+    with pytest.raises(RequestQueuedError):
         network.commit_inputs(session_id, [MEMBER])
-    network.simulation.heal()
-    assert (get_input_state(network, session_id), network.get_status(MEMBER, session_id).has_input) == (
-        "none",
-        False,
-    )
+    close_without_member(network, session_id)
+    assert network.wait_for_result(session_id) == OTHERS
+    status = network.get_status(MEMBER, session_id)
+    assert (status.input_state, status.has_input, status.committed_request) == ("none", False, None)
     assert get_owner(network).build_exposure_report() == exposure
     network.open_session([MEMBER], period="may", mode="protected")
-    assert finish_session(network, session_id) == OTHERS
 
 
 def test_pending_withdrawal_keeps_its_lock_until_it_commits_in_the_background(network):
     session_id, other_id = network.open_session(period="may"), network.open_session([], period="may")
     stop_dropping = drop_frames(network, "Register", MEMBER)
-    with pytest.raises(UnavailableError, match="is pending"):
-        network.wait_for_acknowledgement(network.withdraw_input(MEMBER, session_id))
+    call = network.withdraw_input(MEMBER, session_id)
+    network.simulation.run_until(lambda: call.has_ended, 2 * OUTAGE_SECONDS)
+    assert isinstance(call.error, RequestQueuedError)
     network.simulation.restart(MEMBER)
     with pytest.raises(ConflictError, match="already have a submission"):
         network.commit_inputs(other_id, [MEMBER])

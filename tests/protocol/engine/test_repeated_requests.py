@@ -4,11 +4,9 @@ from functools import partial
 
 import pytest
 
-from peermean.crypto.sharing.parameters import GROUP_THRESHOLD
-from peermean.errors import UnavailableError
-from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
+from peermean.errors import RequestQueuedError
+from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS, OUTAGE_SECONDS
 from peermean.protocol.entry.frames import RegisterReply
-from peermean.protocol.entry.submitter import MAX_SUSPENSION_SECONDS
 from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
 from peermean.protocol.register.replies import Phase
 from peermean.protocol.register.versions import Rank
@@ -46,73 +44,27 @@ def test_repeat_has_its_own_timeout(network):
     repeat = network.submit_input(MEMBER, session_id)
     network.simulation.run_for(INPUT_CALL_SECONDS - 1)
     assert repeat.error is None
-    with pytest.raises(UnavailableError, match="unchanged"):
+    with pytest.raises(RequestQueuedError):
         network.wait_for_acknowledgement(repeat)
 
 
-def time_out_before_the_certificate(network, session_id, delay_seconds=0):
-    """Withhold the verifiers' signatures until `delay_seconds` after the call, and then deliver them."""
-    submitter, signatures = network.get_engine(MEMBER).chain.pipeline.entry.submitter, []
-    submitter.handle_signature = lambda *arguments: signatures.append(arguments)
-    call = network.submit_input(MEMBER, session_id)
-    network.simulation.run_until(lambda: len(signatures) >= GROUP_THRESHOLD, step_seconds=0.001)
-    run_on_member(network, MEMBER, lambda engine: engine.chain.inputs.end_call(bytes.fromhex(session_id)))
-    network.simulation.run_for(delay_seconds)
-    del submitter.handle_signature
-    for arguments in signatures:
-        run_on_member(network, MEMBER, lambda _, arguments=arguments: submitter.handle_signature(*arguments))
-    with pytest.raises(UnavailableError, match="unchanged"):
-        network.wait_for_acknowledgement(call)
-
-
-@pytest.mark.parametrize(
-    ("revision", "delay_seconds", "expected_attempt_count"),
-    [(0, 1, 1), (1, 1, 2), (0, MAX_SUSPENSION_SECONDS + 1, 1)],
-    ids=["repeat", "correction", "late repeat"],
-)
-def test_only_a_repeat_resumes_the_dealing_of_a_failed_call(
-    network, revision, delay_seconds, expected_attempt_count
+@pytest.mark.parametrize(("revision", "expected_attempt_count"), [(0, 1), (1, 2)])
+def test_only_a_repeat_continues_the_dealing_of_a_call_that_has_ended(
+    network, revision, expected_attempt_count
 ):
     session_id = network.open_session(OTHERS)
-    time_out_before_the_certificate(network, session_id)
-    network.simulation.run_for(delay_seconds)
-    network.wait_for_acknowledgement(network.submit_input(MEMBER, session_id, revision))
+    submitter, receipts = network.get_engine(MEMBER).chain.pipeline.entry.submitter, []
+    submitter.handle_reply = lambda *arguments: receipts.append(arguments)
+    call = network.submit_input(MEMBER, session_id)
+    network.simulation.run_until(lambda: call.has_ended, 2 * OUTAGE_SECONDS)
+    assert isinstance(call.error, RequestQueuedError)
+    del submitter.handle_reply
+    repeat = network.submit_input(MEMBER, session_id, revision)
+    for arguments in receipts:
+        run_on_member(network, MEMBER, lambda _, arguments=arguments: submitter.handle_reply(*arguments))
+    network.wait_for_acknowledgement(repeat)
     assert count_attempts(network) == expected_attempt_count
     assert finish_session(network, session_id) == MEMBERS
-
-
-@pytest.mark.parametrize(
-    ("delay_seconds", "expected_attempt_count"),
-    [(MAX_SUSPENSION_SECONDS - 2, 1), (MAX_SUSPENSION_SECONDS + 2, 2)],
-)
-def test_suspended_dealing_without_a_certificate_expires(network, delay_seconds, expected_attempt_count):
-    session_id = network.open_session(OTHERS)
-    time_out_before_the_certificate(network, session_id, delay_seconds)
-    network.wait_for_acknowledgement(network.submit_input(MEMBER, session_id))
-    assert count_attempts(network) == expected_attempt_count
-    assert finish_session(network, session_id) == MEMBERS
-
-
-@pytest.mark.parametrize("repeat_count", [1, 2])
-def test_batch_continues_only_if_all_its_failed_calls_are_repeated(network, repeat_count):
-    session_ids = [network.open_session(OTHERS, topic=str(number)) for number in range(3)]
-    submitter, signatures = network.get_engine(MEMBER).chain.pipeline.entry.submitter, []
-    submitter.handle_signature = lambda *arguments: signatures.append(arguments)
-    calls = [network.submit_input(MEMBER, session_id) for session_id in session_ids]
-    network.simulation.run_until(lambda: len(signatures) >= GROUP_THRESHOLD, step_seconds=0.001)
-    del submitter.handle_signature
-    attempt_count = count_attempts(network)
-    for session_id in session_ids[:2]:
-        run_on_member(
-            network, MEMBER, lambda engine, key=session_id: engine.chain.inputs.end_call(bytes.fromhex(key))
-        )
-    for arguments in signatures:
-        run_on_member(network, MEMBER, lambda _, arguments=arguments: submitter.handle_signature(*arguments))
-    repeats = [network.submit_input(MEMBER, session_id) for session_id in session_ids[:repeat_count]]
-    network.simulation.wait_for_acknowledgement(calls[2], *repeats)
-    assert count_attempts(network) == attempt_count + (repeat_count == 1)
-    expected = [MEMBERS, MEMBERS if repeat_count == 2 else OTHERS, MEMBERS]
-    assert [finish_session(network, session_id) for session_id in session_ids] == expected
 
 
 def delay_replies(network):
@@ -148,8 +100,9 @@ def test_repeat_registers_the_same_entry_and_counts_only_new_acknowledgements(
         send_request = partial(network.withdraw_input, MEMBER, session_id)
     entry = network.get_engine(MEMBER).chain.pipeline.entry
     replies, deliver_replies = delay_replies(network)
-    with pytest.raises(UnavailableError, match="pending"):
-        network.wait_for_acknowledgement(send_request())
+    first_call = send_request()
+    network.simulation.run_for(INPUT_CALL_SECONDS)
+    assert not first_call.has_ended
     version = entry.get_input(bytes.fromhex(session_id)).certified
     if is_committed:
         deliver_replies(replies)
@@ -165,23 +118,16 @@ def test_repeat_registers_the_same_entry_and_counts_only_new_acknowledgements(
     assert finish_session(network, session_id) == (OTHERS if is_withdrawal else MEMBERS)
 
 
-def test_repeat_after_a_failed_correction_gets_a_new_version(network):
+def test_repeat_after_a_blocked_withdrawal_gets_a_new_version(network):
     session_id = network.open_session(MEMBERS)
     network.simulation.partition([MEMBER, OTHERS[0]], OTHERS[1:])
-    with pytest.raises(UnavailableError, match="unchanged"):
+    with pytest.raises(RequestQueuedError):
         network.wait_for_acknowledgement(network.withdraw_input(MEMBER, session_id))
     network.simulation.heal()
     network.wait_for_acknowledgement(network.submit_input(MEMBER, session_id))
     record = network.get_engine(MEMBER).chain.pipeline.entry.get_input(bytes.fromhex(session_id))
     assert record.certified.position == record.chosen
     assert finish_session(network, session_id) == MEMBERS
-
-
-def test_suspended_dealing_does_not_count_without_a_repeat(network):
-    session_id = network.open_session(OTHERS)
-    time_out_before_the_certificate(network, session_id)
-    network.simulation.run_for(1)
-    assert finish_session(network, session_id) == OTHERS
 
 
 def test_manual_repeat_of_a_standing_submission_gets_the_manual_rank(network):

@@ -3,8 +3,6 @@
 import pytest
 
 from peermean.crypto.sharing.commitment import Role
-from peermean.errors import LimitExceededError
-from peermean.protocol.entry.calls import MAX_CALLS_PER_SESSION
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.entry.lane_dealers import list_dealer_orders
 from peermean.protocol.register.attempts import WriteResult
@@ -39,13 +37,13 @@ def test_pending_submissions_share_one_version_per_rank():
     assert len(set(versions)) == 2
 
 
-def test_concurrent_calls_of_one_session_commit_in_their_order():
+def test_later_call_replaces_the_earlier_ones_of_its_session():
     network = EntryNetwork(9)
     session_id = network.open_session()
     migrated = network.submit_input(1, session_id, Rank.MIGRATED)
     withdrawal, last = network.withdraw_input(1, session_id), network.submit_input(1, session_id)
     network.check_committed(last)
-    assert migrated.results == withdrawal.results == [WriteResult.COMMITTED]
+    assert migrated.results == withdrawal.results == [WriteResult.SUPERSEDED]
 
 
 def test_automatic_call_replaces_no_withdrawal_and_blocks_no_other_session():
@@ -56,15 +54,6 @@ def test_automatic_call_replaces_no_withdrawal_and_blocks_no_other_session():
     refused, other = (network.submit_input(1, key, Rank.STANDING) for key in (withdrawn_id, other_id))
     network.check_committed(other, withdrawal)
     assert refused.results == [WriteResult.SUPERSEDED]
-
-
-def test_waiting_calls_are_limited():
-    network = EntryNetwork(9)
-    session_id = network.open_session()
-    for _ in range(MAX_CALLS_PER_SESSION):
-        network.withdraw_input(1, session_id)
-    with pytest.raises(LimitExceededError):
-        network.get_component(1).withdraw_input(session_id, print)
 
 
 def test_both_sharings_of_a_lane_mask_hold_one_fresh_vector():

@@ -301,7 +301,12 @@ def run_random_faults(seed, member_count, step_count=40):
     simulation.heal()
     for member in members:
         simulation.resume(member)
-    assert set(network.wait_for_results(requests, 120)) <= {WriteResult.COMMITTED, WriteResult.UNDECIDED}
+    network.wait_for_results(requests, 120)
+    for request in requests:
+        is_replaced = request is not latest[request.member, request.session_id]
+        assert request.results == [WriteResult.COMMITTED] or (
+            is_replaced and request.results == [WriteResult.SUPERSEDED]
+        )
     network.check_committed(*(request for request in latest.values() if request.results))
     simulation.run_until(lambda: all(map(network.has_lane_masks, session_ids)))
     assert network.sum_counter("protocol_violations") == 0
@@ -334,8 +339,10 @@ def test_correction_becomes_pending_behind_a_call_without_a_write_quorum():
     session_id, registers = open_ready_session(network), record_type(network, OWNER, frames.Register)
     for holder in (2, 3, 4, 5):
         drop_type(network, holder, frames.RegisterReply)
-    first, _ = network.submit_input(OWNER, session_id), network.submit_input(OWNER, session_id)
-    assert network.wait_for_results([first]) == [WriteResult.UNDECIDED]
+    first = network.submit_input(OWNER, session_id)
+    network.simulation.run_until(lambda: registers)
+    network.submit_input(OWNER, session_id)
+    assert network.wait_for_results([first]) == [WriteResult.SUPERSEDED]
     network.simulation.run_until(lambda: registers[-1][1].entry.signed.number == 2)
 
 

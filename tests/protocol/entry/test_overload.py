@@ -2,8 +2,6 @@
 
 from functools import partial
 
-import pytest
-
 from peermean.protocol.entry import frames
 from peermean.protocol.register.attempts import WriteResult
 from peermean.testing.entry_network import EntryNetwork
@@ -21,29 +19,34 @@ def freeze_session(network, session_id):
             holder.freeze_sessions([session_id])
 
 
-def miss_close(network, request):
-    freeze_session(network, request.session_id)
-
-
-def end_call(network, request):
-    network.run_on_member(OWNER, lambda entry: request.end_call())
-
-
-@pytest.mark.parametrize("expire_request", [miss_close, end_call])
-def test_series_of_submissions_recovers_from_a_backlog_whose_oldest_calls_expire(expire_request):
+def test_series_of_submissions_recovers_from_a_backlog_whose_oldest_sessions_close():
     network = EntryNetwork(MEMBER_COUNT)
     simulation, session_ids = network.simulation, [network.open_session() for _ in range(SESSION_COUNT)]
     simulation.run_until(lambda: all(map(network.has_lane_masks, session_ids)))
-    # An entry then takes several intervals, and none completes before the first call expires.
+    # An entry then takes several intervals, and none completes before the first session closes.
     simulation.max_delay_seconds = INTERVAL_SECONDS
     simulation.delay_frames(lambda source, destination, data: source == OWNER, LIFETIME_SECONDS)
     requests = []
     for session_id in session_ids:
         requests.append(network.submit_input(OWNER, session_id))
-        simulation.call_later(LIFETIME_SECONDS, partial(expire_request, network, requests[-1]))
+        simulation.call_later(LIFETIME_SECONDS, partial(freeze_session, network, session_id))
         simulation.run_for(INTERVAL_SECONDS)
     simulation.run_for(LIFETIME_SECONDS)
     network.check_committed(*requests[2 * SESSION_COUNT // 3 :])
+
+
+def test_repeated_corrections_of_one_session_do_not_starve_its_batch():
+    network = EntryNetwork(MEMBER_COUNT)
+    corrected_id, *other_ids = (open_ready_session(network) for _ in range(4))
+    network.simulation.max_delay_seconds = INTERVAL_SECONDS
+    shares = record_type(network, OWNER, frames.Share)
+    requests = [network.submit_input(OWNER, session_id) for session_id in (corrected_id, *other_ids)]
+    network.simulation.run_until(lambda: shares, step_seconds=0.001)
+    for _ in range(40):
+        latest = network.submit_input(OWNER, corrected_id)
+        network.simulation.run_for(INTERVAL_SECONDS)
+    assert [request.results for request in requests[1:]] == [[WriteResult.COMMITTED]] * 3
+    network.check_committed(latest)
 
 
 def test_closed_session_gets_no_share_and_ends_no_attempt_of_an_open_one():

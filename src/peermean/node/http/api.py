@@ -21,6 +21,7 @@ from peermean.api.documents import (
     ScheduleQuery,
     TopicQuery,
 )
+from peermean.api.input_headers import InputHeaders
 from peermean.api.monitoring import AlertList, LinkedMemberList
 from peermean.api.proposals import InvitationQuery, ProposalList, ProposalQuery
 from peermean.errors import InvalidInputError
@@ -135,8 +136,7 @@ class _Handlers(MemberHandlers):
 
     async def withdraw_input(self, request: ServerRequest) -> object:
         with self._node.alerts.watch_request(request.session_id):
-            await self._sessions.withdraw_input(request.session_id, _create_input_request(request))
-        return self._sessions.get_session(request.session_id)
+            return await self._sessions.withdraw_input(request.session_id, _create_input_request(request))
 
     async def close_session(self, request: ServerRequest) -> object:
         await self._sessions.close_session(request.session_id)
@@ -193,4 +193,5 @@ class _Handlers(MemberHandlers):
 
 def _create_input_request(request: ServerRequest) -> InputRequest:
     earliest_time, latest_time = request.raw.app[TRACKER_KEY].bound_start_time(request.raw)
-    return InputRequest(latest_time, request.check_connected, latest_time - earliest_time)
+    headers = InputHeaders.parse(request.headers)
+    return InputRequest(latest_time, request.check_connected, latest_time - earliest_time, headers)

@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from functools import partial
+from http import HTTPStatus
 
 from aiohttp import web
 from aiohttp.typedefs import Middleware
 
 from peermean.api.tokens import Role
-from peermean.errors import LimitExceededError
+from peermean.errors import LimitExceededError, RequestQueuedError
 from peermean.node.http.authorization import TOKEN_KEY, run_authorized
 from peermean.node.http.requests import check_client_connected, decompress_body
 from peermean.owner.endpoints import Endpoint
@@ -100,6 +101,11 @@ async def _handle_request(
 
 
 async def _run_handler(handler: ServerHandler, request: web.Request) -> web.Response:
-    response = Response.from_result(await handler(ServerRequest(request)))
+    try:
+        response = Response.from_result(await handler(ServerRequest(request)))
+    except RequestQueuedError as error:
+        if error.document is None:
+            raise
+        response = Response.from_result(error.document)._replace(status=HTTPStatus.ACCEPTED)
     headers = {"Content-Type": response.content_type, **response.headers}
     return web.Response(body=response.body, status=response.status, headers=headers)

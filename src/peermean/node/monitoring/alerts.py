@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 from peermean.api.documents import SessionInfo
 from peermean.api.monitoring import Alert, AlertKind
-from peermean.errors import NotFoundError, PeermeanError
+from peermean.errors import NotFoundError, PeermeanError, RequestQueuedError
 from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
@@ -64,6 +64,9 @@ class AlertMonitor:
             yield
         except NotFoundError:
             raise
+        except RequestQueuedError:
+            self._failure_reasons.pop(session_id, None)
+            raise
         except PeermeanError:
             self.record_failure(session_id[:64], _REQUEST_FAILURE_REASON)
             raise
@@ -108,7 +111,10 @@ class AlertMonitor:
         return _UNREPLACED_REASON if is_unreplaced else LOST_SESSION_REASON
 
     def _has_request(self, session: SessionInfo) -> bool:
-        return session.has_input or session.id in self._failure_reasons or self._may_have_lost_input(session)
+        request = session.latest_request
+        is_uncommitted = request is not None and request.kind != "withdrawal" and request.state != "committed"
+        has_failed = is_uncommitted or session.id in self._failure_reasons
+        return session.has_input or has_failed or self._may_have_lost_input(session)
 
     def _may_have_missed_input(self, session: SessionInfo) -> bool:
         with contextlib.suppress(NotFoundError):  # A fetched result has no record.
@@ -122,6 +128,8 @@ class AlertMonitor:
             yield "submission_pending", _PENDING_REASON
         elif reason := self._failure_reasons.get(session.id):
             yield "submission_failed", reason
+        elif (request := session.latest_request) and request.state != "committed" and not request.is_standing:
+            yield "submission_failed", f"the latest {request.kind} is {request.state}: {request.reason}"
         if not session.has_input and session.input_state != "committed" and self._is_closing(session):
             yield "closing_without_input", "the session closes soon, and this member has no input"
 

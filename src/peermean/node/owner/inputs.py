@@ -7,19 +7,23 @@ import math
 import time
 from collections.abc import Callable, Container, Iterable
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from peermean.api.documents import (
+    SessionInfo,
     StateLoss,
     SubmissionReceipt,
 )
+from peermean.api.input_headers import InputHeaders
+from peermean.crypto.hashing import compute_digest
 from peermean.errors import (
     ConflictError,
     InvalidInputError,
     NotFoundError,
     PeermeanError,
+    RequestQueuedError,
     UnavailableError,
 )
 from peermean.files.costs.approved_terms import InputReader, Upload
@@ -38,7 +42,6 @@ from peermean.owner.automation.sessions import AutomaticInput
 from peermean.owner.automation.standing_notices import NoticeStore, describe_changes
 from peermean.owner.consent import ConsentStore
 from peermean.owner.period_sessions import check_result_is_possible
-from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.protocol.sessions.request_rules import (
@@ -46,7 +49,7 @@ from peermean.protocol.sessions.request_rules import (
     decode_submission,
     validate_encoded_submission,
 )
-from peermean.protocol.status import LossCause
+from peermean.protocol.status import LossCause, create_queued_error
 from peermean.session_rows import SessionFilter
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.projection import find_unchanged_lanes, project_submission
@@ -56,10 +59,12 @@ from peermean.statistics.submission import Submission
 from peermean.storage.store import Store
 
 WITNESS_TIMEOUT_SECONDS = 20
-VERDICT_TIMEOUT_SECONDS = INPUT_CALL_SECONDS + 1
-"""It outlasts the request's call, whose verdict says whether the input is unchanged."""
+VERDICT_POLL_SECONDS = 1.0
+"""A waiting call notices this soon that its client has left, or that the engine has stopped."""
 PERIOD_CHECK_TIMEOUT_SECONDS = 10
 PERIOD_POLL_SECONDS = 0.05
+
+T = TypeVar("T")
 
 
 class InputRequest(NamedTuple):
@@ -72,6 +77,7 @@ class InputRequest(NamedTuple):
     """It runs right before the change, and raises if the request no longer applies."""
     uncertainty_nanoseconds: int = 0
     """How much earlier it can have begun."""
+    headers: InputHeaders = InputHeaders()
 
 
 class InputService(SessionQueries):
@@ -81,22 +87,30 @@ class InputService(SessionQueries):
         self.uploads = UploadParser(store)
         self.standing_notices = NoticeStore(store)
         self.request_order = RequestOrder(store)
-        self.manual_input_listeners: list[Callable[[str, bool], None]] = []
-        """Each gets the session ID and True at a manual submission, and False if that is undone. Its writes
-        commit atomically with either."""
+        self.manual_input_listeners: list[Callable[[str], None]] = []
+        """Each gets the session ID at a manual submission. Its writes commit atomically with that."""
         self._consent = ConsentStore(store, self._find_withdrawn_session)
         self._state_loss = StateLossTracker(store)
         self._withdrawals = WithdrawalPoll(engines)
         self._endorsements = Endorsements(engines)
         self._applied_arrival_times: dict[bytes, int] = {}
+        self._parsed_uploads: dict[str, tuple[bytes, ParsedFile]] = {}
+        """By session ID: the digest and the content of the file whose request is not committed yet."""
         engines.loss_listeners.append(self._handle_loss)
+        engines.commit_listeners.append(self._handle_commit)
+        engines.status_listeners.append(self._delete_parsed_upload)
 
     async def submit_file(
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool, request: InputRequest
     ) -> SubmissionReceipt:
-        """Make `data` this member's input."""
-        parsed = await self._read_input(Upload(session_id, data, options), partial(self._parse_file, data))
-        return await self._submit_manual_input(session_id, parsed, allow_repeat, request)
+        """Make `data` this member's input. The repeat of a queued upload is not read again."""
+        digest = compute_digest("upload", data, msgspec.msgpack.encode(options))
+        known_digest, parsed = self._parsed_uploads.get(session_id, (None, None))
+        if parsed is None or digest != known_digest:
+            parsed = await self._read_input(
+                Upload(session_id, data, options), partial(self._parse_file, data)
+            )
+        return await self._submit_manual_input(session_id, parsed, allow_repeat, request, digest)
 
     async def submit_encoded(
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool, request: InputRequest
@@ -131,7 +145,7 @@ class InputService(SessionQueries):
         await self.wait_until_durable()
         return msgspec.structs.replace(preview, exposure=exposure)
 
-    async def withdraw_input(self, session_id: str, request: InputRequest) -> None:
+    async def withdraw_input(self, session_id: str, request: InputRequest) -> SessionInfo:
         self._check_fetched(session_id)
         await self._wait_for_period_check(session_id)
         spec = self.get_spec(session_id)
@@ -141,11 +155,9 @@ class InputService(SessionQueries):
         owner.withdraw_input(session_id)
         self._record_arrival(session_id, request)
         if is_open or not is_resent:
-            undo_withdrawal = self._consent.record_withdrawal(session_id, spec)
-            if not is_resent:
-                self._call_if_undone(session_id, undo_withdrawal)
+            self._consent.record_withdrawal(session_id, spec)
             self.standing_notices.delete_notice(spec.topic, session_id)
-        await self._wait_until_confirmed(session_id)
+        return await self._wait_for_commit(session_id, request, partial(self.get_session, session_id))
 
     def select_standing_terms(self, session_id: str, checks_period_format: bool) -> SessionSpec:
         """Return the specification to read a standing file with, or raise why the session gets none."""
@@ -267,13 +279,19 @@ class InputService(SessionQueries):
         return await self.uploads.parse_upload(data, spec, options, ranges)
 
     async def _submit_manual_input(
-        self, session_id: str, parsed: ParsedFile, allow_repeat: bool, request: InputRequest
+        self,
+        session_id: str,
+        parsed: ParsedFile,
+        allow_repeat: bool,
+        request: InputRequest,
+        upload_digest: bytes | None = None,
     ) -> SubmissionReceipt:
         await self._prepare_locks(session_id, parsed.submission, allow_repeat, standing=None)
         receipt = self._store_input(session_id, parsed, allow_repeat, request, standing=None)
         for listener in self.manual_input_listeners:
-            listener(session_id, True)
-        self._call_if_undone(session_id, partial(self._undo_manual_input, session_id))
+            listener(session_id)
+        if upload_digest and self.is_session_open(session_id):
+            self._parsed_uploads[session_id] = upload_digest, parsed
         spec = self.get_spec(session_id)
         self._consent.approve_terms(session_id, spec)
         self.record_catch_ups()
@@ -281,11 +299,8 @@ class InputService(SessionQueries):
         self.standing_notices.delete_notice(spec.topic, session_id)
         if parsed.options_to_save is not None:
             self.uploads.save_options(spec.topic, parsed.options_to_save)
-        withdrawal_count = self._consent.count_withdrawals(spec)
-        await self._wait_until_confirmed(session_id)
-        if self._consent.revoke_withdrawal(spec, withdrawal_count):
-            await self.wait_until_durable()
-        return receipt
+        self._consent.prepare_revocation(session_id, spec)
+        return await self._wait_for_commit(session_id, request, lambda: receipt)
 
     def _store_input(
         self,
@@ -300,7 +315,13 @@ class InputService(SessionQueries):
         self._find_version(session_id).check_input_allowed(
             session_id, standing is not None, parsed.submission
         )
-        exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, standing=standing)
+        exposure = owner.submit_input(
+            session_id,
+            parsed.submission,
+            allow_repeat,
+            standing=standing,
+            file_name=request.headers.file_name,
+        )
         self._record_arrival(session_id, request)
         report = self._report_limits(session_id, parsed).report
         return SubmissionReceipt(
@@ -326,41 +347,37 @@ class InputService(SessionQueries):
         while owner.is_period_unchecked(session_id) and time.monotonic() < deadline:
             await asyncio.sleep(PERIOD_POLL_SECONDS)
 
-    async def _wait_until_confirmed(self, session_id: str) -> None:
-        """Wait until the latest request holds, whatever happens to this node and its disk."""
-        verdicts: asyncio.Queue[PeermeanError | None] = asyncio.Queue()
-        self._find_version(session_id).engine.owner.call_when_input_confirmed(session_id, verdicts.put_nowait)
+    async def _wait_for_commit(
+        self, session_id: str, request: InputRequest, get_document: Callable[[], T]
+    ) -> T:
+        """Call it right after storing `request`. Return once that holds, whatever happens to this node."""
+        verdict: asyncio.Future[PeermeanError | None] = asyncio.Future()
+        owner, wait_seconds = self._find_version(session_id).engine.owner, request.headers.wait_seconds
+        owner.call_when_input_confirmed(session_id, verdict.set_result, wait_seconds)
+        while not verdict.done() and self._is_awaitable(session_id, owner, request):
+            await asyncio.wait([verdict], timeout=VERDICT_POLL_SECONDS)
+        error = verdict.result() if verdict.done() else create_queued_error(session_id, None, is_light=False)
         await self.wait_until_durable()
-        try:
-            error = await asyncio.wait_for(verdicts.get(), VERDICT_TIMEOUT_SECONDS)
-        except TimeoutError:
-            raise UnavailableError(
-                f"the change is stored, but too few members confirmed it within "
-                f"{INPUT_CALL_SECONDS:g} s, so an earlier input could still count; retry"
-            ) from None
-        if error is None:
-            self._record_request_order(session_id)
-        await self.wait_until_durable()  # A withdrawal releases its locks only now.
+        if isinstance(error, RequestQueuedError) and wait_seconds is not None:
+            error.document = get_document()
         if error is not None:
             raise error
+        return get_document()
 
-    def _call_if_undone(self, session_id: str, callback: Callable[[bool], None]) -> None:
-        """Run `callback` if the stored request fails, and leaves the session without a withdrawal.
+    def _is_awaitable(self, session_id: str, owner: OwnerApi, request: InputRequest) -> bool:
+        with contextlib.suppress(PeermeanError):
+            request.check_current()
+            self._check_storage()
+            return self._find_version(session_id).engine.owner is owner
+        return False
 
-        It gets whether the session has no manual input either. A failed withdrawal of such an input still
-        covers its period, because a lost session takes no withdrawal, and `Resubmitter` would copy the input.
-        """
-        owner = self._find_version(session_id).engine.owner
+    def _handle_commit(self, session_id: str) -> None:
+        self._delete_parsed_upload(session_id)
+        self._consent.revoke_withdrawal(session_id, self.get_spec(session_id))
+        self._record_request_order(session_id)
 
-        def handle_verdict(error: PeermeanError | None) -> None:
-            if error is not None and not owner.is_withdrawn(session_id):
-                callback(owner.accepts_automatic_input(session_id))
-
-        owner.call_when_input_confirmed(session_id, handle_verdict)
-
-    def _undo_manual_input(self, session_id: str, accepts_automatic_input: bool) -> None:
-        for listener in self.manual_input_listeners if accepts_automatic_input else ():
-            listener(session_id, False)
+    def _delete_parsed_upload(self, session_id: str) -> None:
+        self._parsed_uploads.pop(session_id, None)
 
     def _check_request_order(self, session_id: str, request: InputRequest) -> OwnerApi:
         """Requests are ordered by arrival, because reading and parsing their bodies can end in any order."""

@@ -122,6 +122,8 @@ class EngineGroup(EngineSet):
         self.versions: list[RosterEngine] = []
         self.statistics_listener: StatisticsListener | None = None
         self.status_listeners: list[Callable[[str], None]] = []
+        self.commit_listeners: list[Callable[[str], None]] = []
+        """Each gets the ID of a session whose manual request has committed."""
         self.loss_listeners: list[Callable[[LossCause], None]] = []
         self.transport = RotatingTransport(
             identity,
@@ -272,6 +274,7 @@ class EngineGroup(EngineSet):
         version.is_membership_unchecked = lambda: self.is_membership_unchecked
         engine.owner.add_status_listener(partial(self._handle_status_change, version))
         engine.owner.add_loss_listener(partial(self._handle_loss, version))
+        engine.owner.add_commit_listener(self._handle_commit)
         engine.owner.input_listeners.append(partial(self._handle_input_change, version))
         self.versions.append(version)
         self._versions_by_tag[get_roster_tag(roster)] = version
@@ -283,6 +286,10 @@ class EngineGroup(EngineSet):
         """A late announcement needs the removed members before it closes."""
         if version.transition is not None:
             self._update_members()
+
+    def _handle_commit(self, session_id: str) -> None:
+        for listener in self.commit_listeners:
+            listener(session_id)
 
     def _handle_input_change(self, version: RosterEngine) -> None:
         """Let the newest version expose a disk without the change, because older witnesses can leave."""

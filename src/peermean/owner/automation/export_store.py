@@ -49,10 +49,10 @@ class ExportStore:
         self._store.write(_get_use_key(topic), msgspec.msgpack.encode(use))
         self._store.delete_prefix(_PENDING_PREFIX + session_id)
 
-    def mark_overridden(self, session_id: str, is_overridden: bool = True) -> None:
+    def mark_overridden(self, session_id: str) -> None:
         """Record a manual submission. The period lock has that flag too, but a refusal releases it."""
         if export := self.read_export(session_id):
-            overridden = msgspec.structs.replace(export, is_overridden=is_overridden)
+            overridden = msgspec.structs.replace(export, is_overridden=True)
             self._store.write(_SUBMITTED_PREFIX + session_id, msgspec.msgpack.encode(overridden))
 
     def is_export_lost(self, session_id: str) -> bool:

@@ -22,7 +22,7 @@ from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.gap_reopening import GapReopening
 from peermean.protocol.chain.grace_period import PendingRequestReports
 from peermean.protocol.chain.input_migration import InputMigration
-from peermean.protocol.chain.inputs import InputRequests
+from peermean.protocol.chain.inputs import InputQueue
 from peermean.protocol.chain.loss_confirmations import NO_GAP, LossConfirmations, UndecidedSessions
 from peermean.protocol.chain.migration_barrier import MigrationBarrier
 from peermean.protocol.chain.other_chains import OtherChains
@@ -134,7 +134,7 @@ class Chain:
             lambda: self.pipeline.entry.registers.is_disk_unverified,
             self._skip_slots,
         )
-        self.inputs = InputRequests(
+        self.inputs = InputQueue(
             services,
             registry,
             submissions,

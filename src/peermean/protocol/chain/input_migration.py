@@ -7,7 +7,7 @@ session takes no other request: one that is abandoned after its first phase woul
 from collections.abc import Callable
 from functools import partial
 
-from peermean.protocol.chain.inputs import InputRequests
+from peermean.protocol.chain.inputs import InputQueue
 from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.step import Callback
 from peermean.protocol.register.versions import Rank
@@ -29,7 +29,7 @@ class InputMigration:
         services: Services,
         registry: Registry,
         submissions: SubmissionStore,
-        inputs: InputRequests,
+        inputs: InputQueue,
         find_session: Callable[[bytes], AdmittedSession | None],
         on_change: Callback,
     ) -> None:

@@ -1,14 +1,19 @@
-"""This member's submissions and withdrawals, from the owner's request to the write quorum.
+"""The queue of this member's submissions and withdrawals, from the owner's request to the write quorum.
 
 A request changes the stored submission, its locks and its exposure at once, so that concurrent requests see
-them. If its call ends before it can count, a savepoint undoes that. So the disk describes the input that
-counts, unless it has lost data, or a correction never gets its write quorum: `counted_versions` then settles
-that after the outcome. A withdrawal releases its locks only when it is committed.
+them. The queue then drives it until it commits, a later one replaces it, or its session closes, also across
+restarts. A caller only waits for it, and stops waiting if it is blocked (`request_delays`). A savepoint
+undoes a request that can no longer count. If a correction never gets its write quorum, `counted_versions`
+settles the stored input after the outcome. A withdrawal releases its locks only when it is committed.
 
-A session has at most one call. A later request takes it over, and its commit also acknowledges the earlier
-one, as a write that was replaced at once. A repeat of a request that has no certificate yet continues its
-attempt, and restarts its timeout. After the certificate it needs a new call, because the holders' earlier
-acknowledgements may precede a request of another copy. That call registers the same entry again.
+A session has at most one request. A later one takes its callers over, and its commit also acknowledges the
+earlier one, as a write that was replaced at once. A repeat joins a request that has no certificate yet. After
+the certificate it registers the same entry again, because the holders' earlier acknowledgements may precede a
+request of another copy.
+
+A manual request is *attended* until it is first blocked, or its process ends or sleeps. Until then it
+replaces whatever another disk has written. Afterwards that may be a later request, so it replaces only what
+it has seen before (`entry.replacement_check`).
 """
 
 import math
@@ -18,11 +23,14 @@ from functools import partial
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from peermean.crypto.circuit import Witness
 from peermean.crypto.hashing import compute_digest
-from peermean.errors import ConflictError, LimitExceededError, PeermeanError, UnavailableError
+from peermean.errors import PeermeanError
 from peermean.protocol.chain.counted_versions import MAX_CANDIDATE_COUNT, Candidates, CountedVersions
+from peermean.protocol.chain.request_delays import RequestDelays
+from peermean.protocol.chain.request_status import create_error, describe_request
 from peermean.protocol.chain.transitions import (
     REQUEST_TRANSITIONS,
     RequestEvent,
@@ -37,13 +45,14 @@ from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, INPUT_CALL_SECONDS, MAX_LAG_SECONDS
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import SharingId
+from peermean.protocol.liveness.clock import TIMER_PRECISION_SECONDS
 from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.register.versions import NO_VERSION, Rank, Version
 from peermean.protocol.register.writer import InputState
 from peermean.protocol.services import Services
-from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.protocol.sessions.registry import OwnerRequest, Registry, SessionRecord
 from peermean.protocol.sessions.submissions import Savepoint, SubmissionStore
-from peermean.protocol.status import InputStatus
+from peermean.protocol.status import RequestKind, RequestStatus, create_queued_error
 from peermean.statistics.submission import Submission
 
 AUTOMATIC_RETRY_SECONDS = 3 * INPUT_CALL_SECONDS
@@ -52,7 +61,7 @@ BACKLOG_SECONDS = 3 * IDLE_ROUND_SECONDS
 """A request that waits longer shows an overload. Entries then precede closes and lane masks."""
 MAX_WAITING_SESSION_COUNT = 12
 """Those that lack their admission, own entry or lane masks. An entry's duration shows only a part of that."""
-_REQUEST_PREFIX = "input-request/"
+REQUEST_PREFIX = "input-request/"
 _WITHDRAWAL_DIGEST = compute_digest("withdrawal")
 _Result = TypeVar("_Result")
 ConfirmationCallback = Callable[[PeermeanError | None], None]
@@ -71,6 +80,8 @@ class _Request(msgspec.Struct, array_like=True):
     is_savepoint_ambiguous: bool = False
     earlier_inputs: Candidates = {}
     """The latest committed input and the pending ones after it, up to `base_version`."""
+    replaceable_version: Version = NO_VERSION
+    """The highest version of another disk that was known while the request was attended."""
 
     def retain_savepoint(self) -> None:
         """Call it once a later version than `base_version` can count. One candidate remains for that."""
@@ -80,18 +91,29 @@ class _Request(msgspec.Struct, array_like=True):
             del self.earlier_inputs[list(self.earlier_inputs)[1]]
 
 
+@dataclass(eq=False)
+class _Waiter:
+    callback: ConfirmationCallback
+    has_timeout: bool
+    is_replaced: bool = False
+    """Whether it has made an earlier request, which may count although the current one fails."""
+
+
 @dataclass
 class _Call:
+    """A request that this process drives."""
+
     end: Callback = lambda: None
-    requested_at_seconds: float = math.inf
-    """The monotonic time of the latest manual request."""
-    request_count: int = 0
-    callbacks: list[ConfirmationCallback] = field(default_factory=list)
-    replaced_callbacks: list[ConfirmationCallback] = field(default_factory=list)
-    """Those of earlier requests. One of these may count although this call fails."""
+    requested_at_seconds: float = -math.inf
+    """When it was last made, on the clock. It is not finite if an earlier process has stored it."""
+    answerable_at_seconds: float = -math.inf
+    """The monotonic time from which its callers are told that it is blocked."""
+    attended_until: float = -math.inf
+    """In Unix seconds, which also pass while the computer sleeps. Each round extends it."""
+    waiters: list[_Waiter] = field(default_factory=list)
 
 
-class InputRequests(Component):
+class InputQueue(Component):
     """`find_session` returns a session once it is open in `entry`."""
 
     def __init__(
@@ -111,16 +133,20 @@ class InputRequests(Component):
         self._find_session = find_session
         self._may_count_lost_input = may_count_lost_input
         self.counted_versions = CountedVersions(services, registry, submissions)
+        self.commit_listeners: list[Callable[[SessionRecord], None]] = []
+        """Called once a manual request has committed. Their writes commit atomically with that."""
+        self._delays = RequestDelays(entry)
         self._calls: dict[bytes, _Call] = {}
         self._backlog_at_seconds = -math.inf
-        self._automatic_failures: dict[bytes, tuple[float, WriteResult | None]] = {}
+        self._automatic_failures: dict[bytes, tuple[float, WriteResult]] = {}
         """Per session, the monotonic time and the result of an automatic call that was undone."""
         self._requests: dict[bytes, _Request] = {}
         """Per session, the latest request unless it is settled."""
-        for key in self._host.list_keys(_REQUEST_PREFIX):
+        for key in self._host.list_keys(REQUEST_PREFIX):
             request = msgspec.msgpack.decode(self._host.read(key) or b"", type=_Request)
-            self._requests[bytes.fromhex(key.removeprefix(_REQUEST_PREFIX))] = request
+            self._requests[bytes.fromhex(key.removeprefix(REQUEST_PREFIX))] = request
         services.rollback_detector.check_listeners.append(self._discard_stale_savepoints)
+        entry.submitter.find_replaceable_version = self._find_replaceable_version
 
     @property
     def has_backlog(self) -> bool:
@@ -140,26 +166,42 @@ class InputRequests(Component):
         return self.has_backlog and len(waiting_ids) > MAX_WAITING_SESSION_COUNT
 
     def start(self) -> None:
-        """A manual call ends with its process. Nobody repeats an automatic one, so that starts again.
+        """Continue the requests that have no certificate, and the automatic ones.
 
-        A light member of release 0.5.0 can have stored a request to a finished session, which is undone.
+        A manual request without `latest_request` is from an earlier release, whose calls ended with their
+        process, so it is undone. A light member of release 0.5.0 can have stored one to a finished session.
         """
         for session_id, request in list(self._requests.items()):
             if request.stage is RequestStage.UNCONFIRMED:
                 continue
-            is_committed = self._can_count(session_id) and not self._is_pending(session_id)
-            if request.rank is Rank.MANUAL or is_committed:
+            is_earlier_release = self._registry.read_required_record(session_id).latest_request is None
+            if request.rank is Rank.MANUAL:
+                is_ended = is_earlier_release or self._can_count(session_id)
+            else:
+                is_ended = self._can_count(session_id) and not self._is_pending(session_id)
+            if is_ended:
                 self._conclude_request(session_id)
             else:
                 self._calls[session_id] = _Call()
                 self._apply_event(session_id, RequestEvent.REQUESTED)
 
     def handle_round(self) -> None:
+        self._delays.handle_round({key: self._get_request_time(key) for key in self._requests})
+        for session_id in list(self._requests):
+            self._update_callers(session_id)
+            self.advance_request(session_id)
         if has_late_request := self._has_late_request():
             self._backlog_at_seconds = self._host.get_monotonic_seconds()
         self._entry.context.has_backlog = has_late_request
-        for session_id in list(self._requests):
-            self.advance_request(session_id)
+
+    def is_queued(self, record: SessionRecord, submission: Submission, allows_repeat: bool) -> bool:
+        """Return whether the session's unsettled request is this manual one, and so is stored already."""
+        request = self._requests.get(record.session_id)
+        return (
+            request is not None
+            and (request.rank, request.allows_repeat) == (Rank.MANUAL, allows_repeat)
+            and self._read_encoded_input(record) == submission.to_bytes()
+        )
 
     def is_settled(self, session_id: bytes) -> bool:
         return session_id not in self._requests
@@ -171,7 +213,12 @@ class InputRequests(Component):
         return request.savepoint if request and is_automatic else None
 
     def add_request(
-        self, record: SessionRecord, store: Callable[[], _Result], rank: Rank, allows_repeat: bool = False
+        self,
+        record: SessionRecord,
+        store: Callable[[], _Result],
+        rank: Rank,
+        allows_repeat: bool = False,
+        file_name: str | None = None,
     ) -> _Result:
         """Call `store`, which changes the stored submission or raises, and write that to the home shard."""
         session_id, savepoint = record.session_id, self._submissions.create_savepoint(record)
@@ -180,42 +227,76 @@ class InputRequests(Component):
             if self._host.get_monotonic_seconds() < failed_at_seconds + AUTOMATIC_RETRY_SECONDS:
                 raise create_error(session_id, failed_result)
         earlier_input, is_unknown = self._read_encoded_input(record), self.is_input_unknown(record)
-        result = store()
+        result, encoded_input = store(), self._read_encoded_input(record)
+        is_changed, is_unsettled = earlier_input != encoded_input, session_id in self._requests
         request = self._requests.setdefault(session_id, _Request())
-        is_changed = earlier_input != self._read_encoded_input(record)
         is_uncertified = session_id in self._calls and not self._can_count(session_id)
-        is_repeat = not (is_changed or is_unknown) and (rank, allows_repeat) == (
-            request.rank,
-            request.allows_repeat,
-        )
-        if is_uncertified and is_repeat and not self._entry.submitter.has_repeatable_entry(session_id):
-            self._restart_timeout(session_id, rank)
-            return result
-        earlier_call = self._calls.get(session_id) or _Call()
-        earlier_call.end()
-        if not is_uncertified:
-            request.retain_savepoint()
-            request.base_version = self._entry.get_input(session_id).certified
-            request.savepoint, request.is_savepoint_ambiguous = savepoint, request.is_ambiguous
-        request.rank, request.allows_repeat = rank, allows_repeat
-        request.is_ambiguous |= is_unknown or (is_changed and earlier_input is not None)
-        call = self._calls[session_id] = _Call()
-        call.replaced_callbacks = earlier_call.replaced_callbacks + earlier_call.callbacks
-        self._restart_timeout(session_id, rank)
-        self._apply_event(session_id, RequestEvent.REQUESTED)
+        is_repeat = is_unsettled and not (is_changed or is_unknown)
+        is_repeat &= (rank, allows_repeat) == (request.rank, request.allows_repeat)
+        if not (is_repeat and record.input_request and record.request_failure is None):
+            kind: RequestKind = "correction" if earlier_input else "submission"
+            self._describe_new_request(record, kind if encoded_input else "withdrawal", rank, file_name)
+        if not (is_uncertified and is_repeat) or self._entry.submitter.has_repeatable_entry(session_id):
+            earlier_call = self._calls.get(session_id) or _Call()
+            earlier_call.end()
+            if not is_uncertified:
+                request.retain_savepoint()
+                request.base_version = self._entry.get_input(session_id).certified
+                request.savepoint, request.is_savepoint_ambiguous = savepoint, request.is_ambiguous
+            request.rank, request.allows_repeat = rank, allows_repeat
+            request.is_ambiguous |= is_unknown or (is_changed and earlier_input is not None)
+            for waiter in earlier_call.waiters:
+                waiter.is_replaced = True
+            self._calls[session_id] = _Call(waiters=earlier_call.waiters)
+            self._apply_event(session_id, RequestEvent.REQUESTED)
+        self._attend_request(session_id)
         self.advance_request(session_id)
         return result
 
-    def add_callback(self, session_id: bytes, callback: ConfirmationCallback) -> bool:
-        """Give `callback` the verdict of the session's live call. Return False if it has none."""
+    def add_callback(
+        self, session_id: bytes, callback: ConfirmationCallback, timeout_seconds: float | None = None
+    ) -> bool:
+        """Give `callback` the verdict of the session's request. Return False if no call drives one.
+
+        The verdict is a RequestQueuedError after `timeout_seconds`, or by default if a manual request is
+        blocked after `INPUT_CALL_SECONDS`.
+        """
         if call := self._calls.get(session_id):
-            call.callbacks.append(callback)
+            call.waiters.append(waiter := _Waiter(callback, timeout_seconds is not None))
+            if timeout_seconds is not None:
+                self._host.call_later(timeout_seconds, partial(self._end_waits, session_id, [waiter]))
         return call is not None
 
-    def end_call(self, session_id: bytes) -> None:
-        """End the session's live call, if it has one, as its timeout would."""
+    def abandon_request(self, session_id: bytes, result: WriteResult) -> None:
+        """End the session's request with `result`, unless it can count already."""
         if call := self._calls.get(session_id):
-            self._end_call(session_id, call, None)
+            self._end_call(session_id, call, result)
+
+    def describe_requests(self, record: SessionRecord) -> tuple[RequestStatus | None, RequestStatus | None]:
+        """Return the latest request and the one that holds, as far as this disk knows them."""
+        session_id, latest, stored = record.session_id, record.latest_request, record.input_request
+        request = self._requests.get(session_id)
+        if latest is None:
+            return None, None
+        if request is None:
+            is_known = record.finished_at is not None or not self.is_input_unknown(record)
+            committed = stored if is_known and not record.is_request_superseded else None
+        else:
+            own_input = self._entry.get_input(session_id)
+            is_base_current = own_input.is_committed and not (
+                own_input.is_superseded or self._can_count(session_id)
+            )
+            committed = request.savepoint.request if request.savepoint and is_base_current else None
+        status = None
+        if record.request_failure and latest != committed:
+            status = describe_request(latest, WriteResult[record.request_failure])
+        elif request or self.counted_versions.is_resolving(session_id):
+            status = self._describe_unsettled_request(session_id, latest)
+        elif committed:
+            status = describe_request(
+                latest, WriteResult.COMMITTED if latest == committed else WriteResult.CLOSED
+            )
+        return status, describe_request(committed) if committed else None
 
     def has_certified_version(self, session_id: bytes) -> bool:
         """A stored submission does not imply one: it survives the reset of a damaged store."""
@@ -232,10 +313,14 @@ class InputRequests(Component):
     def advance_request(self, session_id: bytes) -> None:
         """Start the session's queued request, or settle one that was committed in the background."""
         request, session = self._requests.get(session_id), self._find_session(session_id)
-        if request is None or session is None:
+        if request is None:
             return
-        if request.stage is RequestStage.QUEUED:
-            if request.rank is Rank.MANUAL or self.services.rollback_detector.is_ready:
+        if request.stage is RequestStage.QUEUED and session:
+            # An attempt without a quorum would use up a version of the budget at each restart.
+            is_ready = self.services.rollback_detector.is_ready and (
+                request.rank is not Rank.MANUAL or self._delays.has_write_quorum
+            )
+            if is_ready or self._is_attended(session_id):
                 self._start_call(session, request)
         elif request.stage is RequestStage.UNCONFIRMED and not self._is_pending(session_id):
             self._settle_request(session_id)
@@ -252,6 +337,9 @@ class InputRequests(Component):
         is_refused_while_pending = (
             record.refusal is not None and record.has_input and self._is_pending(session_id)
         )
+        if self._is_pending(session_id) and bool(record.is_counted) != record.has_input:
+            record.input_request = None
+            self._record_failure(record, WriteResult.CLOSED)
         if record.is_counted and (is_ambiguous or (may_be_outdated and record.has_input)):
             candidates = dict(request.earlier_inputs) if request else {}
             if record.has_input:
@@ -272,27 +360,85 @@ class InputRequests(Component):
         if session := self._find_session(session_id):
             self.counted_versions.retain_list(session, shard_index, sharings)
 
+    def _describe_new_request(
+        self, record: SessionRecord, kind: RequestKind, rank: Rank, file_name: str | None
+    ) -> None:
+        number = record.latest_request.number + 1 if record.latest_request else 1
+        described = OwnerRequest(
+            number, kind, rank is Rank.STANDING, file_name, self._host.get_unix_seconds()
+        )
+        record.latest_request = record.input_request = None if rank is Rank.MIGRATED else described
+        record.request_failure = None
+
+    def _describe_unsettled_request(self, session_id: bytes, request: OwnerRequest) -> RequestStatus:
+        is_sending = self._entry.submitter.find_session_operation(session_id) is not None
+        if not (is_sending or session_id in self._calls):
+            return describe_request(request, WriteResult.UNDECIDED)
+        delay = self._delays.find_delay(session_id, self._get_request_time(session_id))
+        return replace(
+            describe_request(request),
+            state="sending" if is_sending else "queued",
+            reason=delay.reason,
+            is_blocked=delay.is_blocked,
+            progress=self._delays.estimate_progress(session_id),
+            may_switch_off=False,
+        )
+
+    def _get_request_time(self, session_id: bytes) -> float:
+        return call.requested_at_seconds if (call := self._calls.get(session_id)) else -math.inf
+
     def _has_late_request(self) -> bool:
         """An organizer can keep its own session from being admitted, which must not delay other closes."""
-        limit_seconds = self._host.get_monotonic_seconds() - BACKLOG_SECONDS
+        limit_seconds = self._host.get_monotonic_seconds() + INPUT_CALL_SECONDS - BACKLOG_SECONDS
         return any(
-            call.requested_at_seconds < limit_seconds and self._find_session(session_id) is not None
+            call.answerable_at_seconds < limit_seconds
+            and self._is_attended(session_id)
+            and self._find_session(session_id) is not None
             for session_id, call in self._calls.items()
         )
 
-    def _restart_timeout(self, session_id: bytes, rank: Rank) -> None:
-        """An automatic call has none."""
+    def _is_attended(self, session_id: bytes) -> bool:
+        return self._host.get_unix_seconds() < self._calls[session_id].attended_until
+
+    def _find_replaceable_version(self, session_id: bytes) -> Version | None:
+        """The ranks keep an automatic request from replacing anything."""
+        request = self._requests.get(session_id)
+        if request is None or request.rank is not Rank.MANUAL or session_id not in self._calls:
+            return None
+        return None if self._is_attended(session_id) else request.replaceable_version
+
+    def _attend_request(self, session_id: bytes) -> None:
         call = self._calls[session_id]
-        call.request_count += 1
-        request_count = call.request_count
+        call.requested_at_seconds = self.services.clock.get_seconds()
+        if self._requests[session_id].rank is Rank.MANUAL:
+            call.answerable_at_seconds = self._host.get_monotonic_seconds() + INPUT_CALL_SECONDS
+            call.attended_until = math.inf
+            self._update_callers(session_id)
+            self._host.call_later(INPUT_CALL_SECONDS, partial(self._update_callers, session_id))
 
-        def end_unless_repeated() -> None:
-            if call.request_count == request_count:
-                self._end_call(session_id, call, None)
+    def _update_callers(self, session_id: bytes) -> None:
+        """Keep the manual request attended, or tell its callers that it is blocked."""
+        call, request = self._calls.get(session_id), self._requests.get(session_id)
+        if call is None or request is None or request.rank is not Rank.MANUAL:
+            return
+        if self._is_attended(session_id):
+            call.attended_until = self._host.get_unix_seconds() + INPUT_CALL_SECONDS
+            if (shown := self._entry.get_input(session_id).shown) > request.replaceable_version:
+                request.replaceable_version = shown
+                self._save_request(session_id)
+        if self._host.get_monotonic_seconds() < call.answerable_at_seconds - TIMER_PRECISION_SECONDS:
+            return
+        if self._delays.find_delay(session_id, call.requested_at_seconds).is_blocked:
+            call.attended_until = -math.inf
+            self._end_waits(session_id, [waiter for waiter in call.waiters if not waiter.has_timeout])
 
-        if rank is Rank.MANUAL:
-            call.requested_at_seconds = self._host.get_monotonic_seconds()
-            self._host.call_later(INPUT_CALL_SECONDS, end_unless_repeated)
+    def _end_waits(self, session_id: bytes, waiters: list[_Waiter]) -> None:
+        is_light = self.services.roster.is_light(self.services.own_index)
+        for waiter in waiters:
+            if (call := self._calls.get(session_id)) and waiter in call.waiters:
+                call.waiters.remove(waiter)
+                reason = self._delays.find_delay(session_id, call.requested_at_seconds).reason
+                waiter.callback(create_queued_error(session_id.hex(), reason, is_light))
 
     def _start_call(self, session: AdmittedSession, request: _Request) -> None:
         session_id, call = session.session_id, self._calls[session.session_id]
@@ -316,13 +462,19 @@ class InputRequests(Component):
         return session.layout.build_witness(submission, *secrets)
 
     def _end_call(
-        self, session_id: bytes, call: _Call, result: WriteResult | None, record: SessionRecord | None = None
+        self, session_id: bytes, call: _Call, result: WriteResult, record: SessionRecord | None = None
     ) -> None:
-        """`result` is None after a timeout."""
         if self._calls.get(session_id) is not call:
             return
         del self._calls[session_id]
         call.end()
+        record = record or self._registry.read_required_record(session_id)
+        savepoint = self._requests[session_id].savepoint
+        is_repeat = savepoint is not None and savepoint.request == record.latest_request
+        if not (result is WriteResult.COMMITTED or is_repeat or self._can_count(session_id)):
+            is_closed = result is WriteResult.UNDECIDED and not record.is_open
+            failure = WriteResult.UNAVAILABLE if result is WriteResult.UNDECIDED else result
+            self._record_failure(record, WriteResult.CLOSED if is_closed else failure)
         if self._is_pending(session_id):
             result = WriteResult.UNDECIDED
         elif self._can_count(session_id):
@@ -330,12 +482,13 @@ class InputRequests(Component):
         if self._requests[session_id].rank is Rank.STANDING and not self._can_count(session_id):
             self._automatic_failures[session_id] = self._host.get_monotonic_seconds(), result
         self._conclude_request(session_id, record, is_committed=result is WriteResult.COMMITTED)
-        for callback in call.replaced_callbacks:
-            callback(
-                None if result is WriteResult.COMMITTED else create_error(session_id, WriteResult.UNDECIDED)
-            )
-        for callback in call.callbacks:
-            callback(None if result is WriteResult.COMMITTED else create_error(session_id, result))
+        for waiter in call.waiters:
+            verdict = WriteResult.UNDECIDED if waiter.is_replaced else result
+            waiter.callback(None if result is WriteResult.COMMITTED else create_error(session_id, verdict))
+
+    def _record_failure(self, record: SessionRecord, result: WriteResult) -> None:
+        record.request_failure = result.name
+        self._registry.save_record(record)
 
     def _conclude_request(
         self, session_id: bytes, record: SessionRecord | None = None, is_committed: bool = False
@@ -348,9 +501,9 @@ class InputRequests(Component):
             self._requests[session_id],
             record or self._registry.read_required_record(session_id),
         )
+        # A backup from before now would drive the request again, so the witnesses must expose it as old.
+        self.services.rollback_detector.record_action(on_witnessed=None)
         if is_committed or self._can_count(session_id):
-            # A backup from during the call would undo the request, so the witnesses must expose it as old.
-            self.services.rollback_detector.record_action(on_witnessed=None)
             request.retain_savepoint()
         else:
             if request.savepoint is None:
@@ -370,21 +523,31 @@ class InputRequests(Component):
         record = self._registry.unfinished.get(session_id)
         if record and self._submissions.is_withdrawn(record):
             self._submissions.locks.release_lock(record)
+        if (
+            record
+            and (latest := record.latest_request)
+            and not (latest.is_standing or record.request_failure)
+        ):
+            for listener in self.commit_listeners:
+                listener(record)
 
     def _discard_stale_savepoints(self) -> None:
         if self.services.rollback_detector.loss_cause is not None:
             for session_id, request in self._requests.items():
                 request.savepoint, request.is_ambiguous = None, True
-                self._host.write(_REQUEST_PREFIX + session_id.hex(), encode(request))
+                self._save_request(session_id)
+
+    def _save_request(self, session_id: bytes) -> None:
+        self._host.write(REQUEST_PREFIX + session_id.hex(), encode(self._requests[session_id]))
 
     def _apply_event(self, session_id: bytes, event: RequestEvent) -> None:
-        request, key = self._requests[session_id], _REQUEST_PREFIX + session_id.hex()
+        request = self._requests[session_id]
         request.stage = get_next_stage(REQUEST_TRANSITIONS, request.stage, event)
         if request.stage is RequestStage.SETTLED:
             del self._requests[session_id]
-            self._host.delete_prefix(key)
+            self._host.delete_prefix(REQUEST_PREFIX + session_id.hex())
         else:
-            self._host.write(key, encode(request))
+            self._save_request(session_id)
 
     def _can_count(self, session_id: bytes) -> bool:
         return self._entry.get_input(session_id).certified != self._requests[session_id].base_version
@@ -395,43 +558,3 @@ class InputRequests(Component):
     def _read_encoded_input(self, record: SessionRecord) -> bytes | None:
         submission = self._submissions.read_submission(record)
         return submission.to_bytes() if submission else None
-
-
-def find_repeat_error(record: SessionRecord, input_state: InputStatus) -> PeermeanError | None:
-    """Return the verdict for a repeat of the stored request that has no call, as after the close."""
-    if input_state == "pending":
-        return create_error(record.session_id, WriteResult.UNDECIDED)
-    is_counted = record.is_counted if record.finished_at is not None else input_state == "committed"
-    if is_counted is not None and is_counted != record.has_input:
-        return create_error(record.session_id, WriteResult.CLOSED)
-    return None
-
-
-def create_error(session_id: bytes, result: WriteResult | None) -> PeermeanError:
-    """Return the owner's error for a call that has not committed. `result` is None after a timeout."""
-    session = f"session {session_id.hex()}"
-    match result:
-        case WriteResult.CLOSED:
-            return ConflictError(f"{session} closed before the request was shared, so its input is unchanged")
-        case WriteResult.SUPERSEDED:
-            return ConflictError(f"{session} has a later request from another copy of this node")
-        case WriteResult.OVER_BUDGET:
-            return LimitExceededError(
-                f"{session} takes no further correction from this member, because the holders keep too many "
-                "of its unfinished attempts; withdraw the input, which frees them, and submit it again"
-            )
-        case WriteResult.FRAUDULENT:
-            return ConflictError(
-                f"{session} takes no input from this member, because a proof shows that its key signed a "
-                "false share; check the node, and replace its key with a roster amendment"
-            )
-        case WriteResult.UNDECIDED:
-            return UnavailableError(
-                f"a request to {session} is pending: too few holders have registered it, so it may or "
-                "may not count; keep the node running, and retry"
-            )
-        case _:
-            return UnavailableError(
-                f"too few members answered within {INPUT_CALL_SECONDS:g} s, so the input to {session} is "
-                "unchanged; retry"
-            )

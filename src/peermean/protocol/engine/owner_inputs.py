@@ -10,7 +10,8 @@ from peermean.errors import (
     RepeatedDataError,
     UnavailableError,
 )
-from peermean.protocol.chain.inputs import ConfirmationCallback, find_repeat_error
+from peermean.protocol.chain.inputs import ConfirmationCallback
+from peermean.protocol.chain.request_status import find_repeat_error
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.owner_queries import NOT_READY_MESSAGE, UNKNOWN_VERDICT_MESSAGE, OwnerQueries
 from peermean.protocol.register.versions import Rank
@@ -49,6 +50,7 @@ class OwnerInputs(OwnerQueries):
         allow_repeat: bool,
         is_dry_run: bool = False,
         standing: StandingRequest | None = None,
+        file_name: str | None = None,
     ) -> Exposure | None:
         """See `SubmissionStore.save_submission`."""
         record = self._find_record(session_id)
@@ -66,9 +68,11 @@ class OwnerInputs(OwnerQueries):
         uncharged_count = sum(owner._count_uncharged_sessions(record) for owner in self.chain_owners)
         unfetched_count = sum(owner._registry.count_unfetched_results(record) for owner in self.chain_owners)
 
+        is_stored = standing is None and self._chain.inputs.is_queued(record, submission, allows_repeat)
+
         def save() -> Exposure | None:
             try:
-                return save_submission(is_dry_run, standing, uncharged_count + unfetched_count)
+                return save_submission(is_dry_run or is_stored, standing, uncharged_count + unfetched_count)
             except RepeatedDataError:
                 if not unfetched_count:
                     raise
@@ -81,7 +85,7 @@ class OwnerInputs(OwnerQueries):
         if is_dry_run:
             return save()
         rank = Rank.MANUAL if standing is None else Rank.STANDING
-        exposure = self._chain.inputs.add_request(record, save, rank, allows_repeat)
+        exposure = self._chain.inputs.add_request(record, save, rank, allows_repeat, file_name)
         self._record_input_change(record, has_input=True)
         return exposure
 
@@ -99,10 +103,16 @@ class OwnerInputs(OwnerQueries):
         elif not is_stored_request(self._submissions, record, None):
             raise self._create_closed_error(record)
 
-    def call_when_input_confirmed(self, session_id: str, callback: ConfirmationCallback) -> None:
+    def add_commit_listener(self, listener: Callable[[str], None]) -> None:
+        """Call `listener` with the session's ID at each commit of a manual request."""
+        self._chain.inputs.commit_listeners.append(lambda record: listener(record.session_id.hex()))
+
+    def call_when_input_confirmed(
+        self, session_id: str, callback: ConfirmationCallback, timeout_seconds: float | None = None
+    ) -> None:
         """Without a live call, as for a repeated request after the close, the stored state is the verdict."""
         record = self._find_record(session_id)
-        if not self._chain.inputs.add_callback(record.session_id, callback):
+        if not self._chain.inputs.add_callback(record.session_id, callback, timeout_seconds):
             callback(find_repeat_error(record, self._statuses.get_input_status(record)))
 
     def prepare_repeat_check(

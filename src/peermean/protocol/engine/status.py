@@ -190,7 +190,8 @@ class StatusBuilder:
             status = replace(status, reason="; ".join(filter(None, reasons)) or None)
         if savepoint := self._chain.inputs.find_automatic_savepoint(record.session_id):
             status = replace(status, has_input=savepoint.has_input)
-        return replace(status, input_state=input_state)
+        latest, committed = self._chain.inputs.describe_requests(record)
+        return replace(status, input_state=input_state, latest_request=latest, committed_request=committed)
 
     def _follows_register(self, record: SessionRecord) -> bool:
         """Return whether the holders have answered, and no stored request could be taken for theirs."""

@@ -1,18 +1,22 @@
-"""The owner's live calls. Those of one session run one after the other, in the order of their arrival."""
+"""An owner's request to one session while it is being written, and the attempt that serves a batch."""
 
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
 
 from peermean.crypto.circuit import Witness
-from peermean.errors import LimitExceededError
+from peermean.crypto.field import ELEMENT_SIZE
+from peermean.crypto.sharing.parameters import ROW_COUNT, SHARE_COUNT
+from peermean.protocol.delivery.receipts import Recipients
+from peermean.protocol.entry.backoff import Backoff
+from peermean.protocol.entry.input_dealing import InputDealing
+from peermean.protocol.entry.replacement_check import ReplacementCheck
 from peermean.protocol.register.attempts import Attempt, WriteResult
 from peermean.protocol.register.versions import Rank
 
-MAX_CALLS_PER_SESSION = 64
 MIN_BURST_CALLS_PER_ROUND_TRIP = 3
 """Slower manual requests wait for each other for about one round trip, even if their stream has no gap."""
-MAX_INTERRUPTION_COUNT = 1
-"""One interruption is usually a correction or a single close, and does not split the batch."""
+MIN_UPLOAD_BYTES_PER_SECOND = 125_000
+"""Receipts arrive only near the end of an upload, so a holder's silence shows nothing above this rate."""
 
 RequestKey = tuple[bytes | None, Rank, bool]
 
@@ -31,13 +35,11 @@ class Call:
     added_at_round_trips: float = 0.0
     was_held: bool = False
     """Whether it has waited for a burst. Its attempt is then not ended for a later one."""
-    interruption_count: int = 0
-    """Its attempts that were lost because another call of the batch ended, or its session closed."""
     partition_number: int = 0
-    """Nonzero once an attempt of the call has stalled. It then shares a version only within its partition."""
+    """Positive once holders have refused an attempt of it. It then shares a version only in its partition."""
     preemption_count: int = 0
     preempts_at_round_trips: float = 0.0
-    """From when it may end another stalled dealing. Each of its own attempts uses up some of its budget."""
+    """From when it may end another refused dealing. Each of its own attempts uses up some of its budget."""
 
     @property
     def batch_key(self) -> tuple[bool, Rank, bool, int]:
@@ -50,6 +52,45 @@ class Call:
         return self.input_digest, self.rank, self.allows_repeat
 
 
+@dataclass(eq=False)
+class Operation:
+    """What a submitter keeps in memory about one attempt."""
+
+    attempt: Attempt
+    backoff: Backoff
+    """It restarts with each stage."""
+    started_at_seconds: float
+    """Monotonic."""
+    advanced_at_seconds: float = field(init=False)
+    """On the clock: its start, or the latest answer that brought it forward."""
+    dealing: InputDealing | None = None
+    """None for a withdrawal, and once the certificate is stored."""
+    replacement_check: ReplacementCheck | None = None
+    is_durable: bool = False
+    """Whether the writes of the current stage are durable, so that its requests may leave."""
+    accepting_holders: set[int] = field(default_factory=set)
+    """In the current phase of the register."""
+    refusing_holders: set[int] = field(default_factory=set)
+    """Those whose latest answer was a refusal."""
+    rejecting_holders: set[int] = field(default_factory=set)
+    """Those among them that would reject the share again."""
+    recipients: Recipients = field(init=False)
+    """Of the current stage's request, if there is no dealing."""
+    load_seconds: float = 0.0
+    """The time that the receipts took. A `Register` waits in the same queues."""
+
+    @property
+    def max_upload_seconds(self) -> float:
+        length = sum(self.dealing.scope.aligned_lengths) if self.dealing else 0
+        return SHARE_COUNT * ELEMENT_SIZE * length / ROW_COUNT / MIN_UPLOAD_BYTES_PER_SECOND
+
+    @property
+    def certificate(self) -> bytes | None:
+        """The group's certificate, until the writer stores it."""
+        certification = self.dealing.certification if self.dealing else None
+        return certification.collector.certificate if certification else None
+
+
 def is_burst(calls: list[Call], now_round_trips: float) -> bool:
     """Return whether the ready `calls` are to wait for further ones. Nobody awaits an automatic call."""
     max_age_round_trips = 1 + len(calls) / MIN_BURST_CALLS_PER_ROUND_TRIP
@@ -59,51 +100,5 @@ def is_burst(calls: list[Call], now_round_trips: float) -> bool:
     )
 
 
-def shed_oldest_calls(calls: list[Call]) -> list[Call]:
-    """Return the ready `calls` for the next attempt: after repeated interruptions, only the newer half.
-
-    The oldest call of a backlog is the next to time out or to miss its close, which ends the whole attempt.
-    In a series of requests that would repeat forever.
-    """
-    if all(call.interruption_count <= MAX_INTERRUPTION_COUNT for call in calls):
-        return calls
-    for call in calls:
-        call.interruption_count = min(call.interruption_count, MAX_INTERRUPTION_COUNT)
-    return calls[len(calls) // 2 :]
-
-
-class CallQueue:
-    def __init__(self) -> None:
-        self._queues: dict[bytes, list[Call]] = {}
-
-    @property
-    def has_calls(self) -> bool:
-        return bool(self._queues)
-
-    def add_call(self, call: Call) -> None:
-        if len(self.list_calls(call.session_id)) == MAX_CALLS_PER_SESSION:
-            raise LimitExceededError(f"{MAX_CALLS_PER_SESSION} requests for this session are still pending")
-        self._queues.setdefault(call.session_id, []).append(call)
-
-    def remove_call(self, call: Call) -> bool:
-        """Return whether `call` was live."""
-        queue = self._queues.get(call.session_id, [])
-        if call not in queue:
-            return False
-        queue.remove(call)
-        if not queue:
-            del self._queues[call.session_id]
-        return True
-
-    def count_unstalled_sessions(self) -> int:
-        return sum(not queue[0].partition_number for queue in self._queues.values())
-
-    def has_other_sessions(self, session_id: bytes) -> bool:
-        return len(self._queues) > (session_id in self._queues)
-
-    def list_calls(self, session_id: bytes) -> list[Call]:
-        return list(self._queues.get(session_id, ()))
-
-    def list_first_calls(self, attempt: Attempt | None) -> list[Call]:
-        """Return the calls that `attempt` serves, or for None those that are ready for an attempt."""
-        return [queue[0] for queue in self._queues.values() if queue[0].attempt is attempt]
+def count_unrefused_calls(calls: Iterable[Call]) -> int:
+    return sum(call.partition_number <= 0 for call in calls)

@@ -19,7 +19,6 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, INPUT_CALL_SECONDS, MIN_ROUND_TRIP_SECONDS
-from peermean.protocol.entry.calls import CallQueue
 from peermean.protocol.services import Services
 
 PAUSE_FACTOR = 8
@@ -50,7 +49,7 @@ class _SessionTimes:
 
 
 class EntryLoad:
-    def __init__(self, services: Services, calls: CallQueue) -> None:
+    def __init__(self, services: Services, calls: Collection[bytes]) -> None:
         self._calls = calls
         self._services = services
         self._get_seconds = services.host.get_monotonic_seconds
@@ -96,7 +95,7 @@ class EntryLoad:
     def open_session(self, session_id: bytes, age_seconds: float, open_seconds: float) -> None:
         """Both count from the announcement: until now, and until `closes_at`, which may be infinite."""
         now_seconds = self._admitted_at_seconds = self._get_seconds()
-        self._has_overlap |= self._calls.has_calls
+        self._has_overlap |= bool(self._calls)
         phase = (session_id[0] / 256 + self._services.own_index * _GOLDEN_RATIO) % 1
         pacing_seconds = min(MAX_PACING_SECONDS, open_seconds / 2) * (1 - PACING_SPREAD * phase)
         self._sessions[session_id] = _SessionTimes(now_seconds - age_seconds + pacing_seconds)

@@ -8,6 +8,7 @@ An unacknowledged entry may be only at holders that have not answered. A read qu
 higher promise of another disk keeps the input pending until a request replaces it.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from peermean.decoding import ProtocolViolationError
@@ -45,6 +46,8 @@ class _Read:
 
 class RegisterReader:
     def __init__(self, context: EntryContext, writer: Writer) -> None:
+        self.answer_listeners: list[Callable[[int, RegisterAnswer], None]] = []
+        """They get the well-formed answers to other queries."""
         self._context = context
         self._services = context.services
         self._writer = writer
@@ -100,6 +103,8 @@ class RegisterReader:
         if max(len(answer.session_ids), len(answer.entries), len(answer.promises)) > MAX_IDS_PER_FRAME:
             raise ProtocolViolationError(f"an answer has more than {MAX_IDS_PER_FRAME} sessions or entries")
         if answer.nonce != self._nonce:
+            for listener in self.answer_listeners:
+                listener(holder, answer)
             return
         reads = {key: self._reads[key] for key in answer.session_ids if key in self._reads}
         reads = {key: read for key, read in reads.items() if not read.is_complete}

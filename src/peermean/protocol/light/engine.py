@@ -18,8 +18,9 @@ from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.admission import AdmissionRequests
-from peermean.protocol.chain.inputs import ConfirmationCallback, InputRequests, find_repeat_error
+from peermean.protocol.chain.inputs import ConfirmationCallback, InputQueue
 from peermean.protocol.chain.refusals import HALF_OPENED_REASON, LOST_SESSION_REASON
+from peermean.protocol.chain.request_status import find_repeat_error
 from peermean.protocol.components.component import FrameHandler
 from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.frames import BaseFrame, ProbeReply
@@ -42,6 +43,7 @@ from peermean.protocol.liveness.clock import Clock
 from peermean.protocol.liveness.failure_detector import FailureDetector
 from peermean.protocol.register.versions import Rank
 from peermean.protocol.sessions.announcement import Announcement, verify_announcement
+from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.protocol.sessions.history import HistoryRecord, merge_records
 from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.protocol.sessions.registry import Registry, SessionRecord
@@ -107,12 +109,12 @@ class LightEngine:
         self.registry = _SparseRegistry(roster, host)
         self.submissions = SubmissionStore(host, roster)
         self.entry = LightEntry(self.services)
-        self.inputs = InputRequests(
+        self.inputs = InputQueue(
             self.services,
             self.registry,
             self.submissions,
             self.entry,
-            self.entry.context.sessions.get,
+            lambda session_id: self.entry.context.sessions.get(session_id) if self.is_ready else None,
             lambda record: False,
         )
         self.plans: dict[bytes, Plan] = {}
@@ -131,7 +133,7 @@ class LightEngine:
         self._merged_at_round_trips: float | None = None
 
     def start(self) -> None:
-        """Undo the requests that ended with their process, and register pending entries again."""
+        """Register pending entries again. A queued request continues once its session is opened."""
         self.entry.start()
         self.inputs.start()
         self.inputs.counted_versions.start()
@@ -162,6 +164,10 @@ class LightEngine:
         """Ask for the admission of a session that waits for an earlier one of its topic."""
         self._start_clock()
         AdmissionRequests(self.services, lambda _: True, lambda: None).request_admission(record.session_id)
+
+    def resume_requests(self) -> None:
+        """Probe the holders of the stored requests, which then continue or become blocked."""
+        self._start_clock()
 
     def read_register(self, session_id: bytes) -> None:
         """Ask the home shard for the latest request, which `entry.reader` then reports."""
@@ -199,26 +205,43 @@ class LightEngine:
         return first_issuer.is_connected or now - self._merged_at_round_trips > DOWN_ROUND_TRIPS
 
     def check_input(
-        self, record: SessionRecord, submission: Submission, allow_repeat: bool
+        self,
+        record: SessionRecord,
+        submission: Submission,
+        allow_repeat: bool,
+        standing: StandingRequest | None = None,
     ) -> Exposure | None:
         """Raise what `submit_input` would, and store nothing."""
         spec = self.registry.get_spec(record)
         _check_unfinished(record)
-        check_input_structure(spec, submission)
-        return self.submissions.save_submission(record, spec, submission, allow_repeat, is_dry_run=True)
+        check_input_structure(spec, submission, is_automatic=standing is not None)
+        return self.submissions.save_submission(record, spec, submission, allow_repeat, True, standing)
 
     def submit_input(
-        self, record: SessionRecord, submission: Submission, allow_repeat: bool, on_done: ConfirmationCallback
+        self,
+        record: SessionRecord,
+        submission: Submission,
+        allow_repeat: bool,
+        on_done: ConfirmationCallback | None,
+        standing: StandingRequest | None = None,
+        file_name: str | None = None,
     ) -> Exposure | None:
-        """Write an input to an open session. `on_done` gets None once it is committed, or the error."""
-        self.check_input(record, submission, allow_repeat)
+        """Queue an input, which is written once its session is opened. See `InputQueue.add_callback`."""
+        self.check_input(record, submission, allow_repeat, standing)
         spec = self.registry.get_spec(record)
-        save = partial(self.submissions.save_submission, record, spec, submission, allow_repeat)
-        exposure = self.inputs.add_request(record, save, Rank.MANUAL, allow_repeat and spec.mode == "exact")
+        allows_repeat, rank = (
+            allow_repeat and spec.mode == "exact",
+            Rank.STANDING if standing else Rank.MANUAL,
+        )
+        is_stored = standing is None and self.inputs.is_queued(record, submission, allows_repeat)
+        save = partial(
+            self.submissions.save_submission, record, spec, submission, allow_repeat, is_stored, standing
+        )
+        exposure = self.inputs.add_request(record, save, rank, allows_repeat, file_name)
         self._await_request(record, True, on_done)
         return exposure
 
-    def withdraw_input(self, record: SessionRecord, on_done: ConfirmationCallback) -> None:
+    def withdraw_input(self, record: SessionRecord, on_done: ConfirmationCallback | None) -> None:
         _check_unfinished(record)
         withdraw = partial(self.submissions.withdraw_submission, record)
         self.inputs.add_request(record, withdraw, Rank.MANUAL)
@@ -241,6 +264,8 @@ class LightEngine:
         """Return what this disk knows."""
         if record.finished_at is not None:
             return "committed" if record.is_counted else "none"
+        if not self.inputs.is_settled(record.session_id):
+            return "pending"
         return self.entry.reader.get_input_state(record.session_id).value
 
     def add_outcome(
@@ -277,10 +302,14 @@ class LightEngine:
         self.submissions.locks.settle_lock(record, bool(record.is_counted), refusal == HALF_OPENED_REASON)
         self.entry.finish_session(record.session_id)
 
-    def _await_request(self, record: SessionRecord, has_input: bool, on_done: ConfirmationCallback) -> None:
+    def _await_request(
+        self, record: SessionRecord, has_input: bool, on_done: ConfirmationCallback | None
+    ) -> None:
+        self._start_clock()
         record.has_input = has_input
         self.registry.save_record(record)
-        self.inputs.add_callback(record.session_id, on_done)
+        if on_done:
+            self.inputs.add_callback(record.session_id, on_done)
 
     def _start_clock(self) -> None:
         if not self._is_clock_running:

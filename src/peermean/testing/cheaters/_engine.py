@@ -38,7 +38,9 @@ def create_subclass(base: type, **attributes: object) -> Any:
 class OptimisticOwnerApi(OwnerApi):
     """Acknowledges at once, so that a cluster's driver does not wait for an input that never commits."""
 
-    def call_when_input_confirmed(self, session_id: str, callback: ConfirmationCallback) -> None:
+    def call_when_input_confirmed(
+        self, session_id: str, callback: ConfirmationCallback, timeout_seconds: float | None = None
+    ) -> None:
         callback(None)
 
     def _describe_record(self, record: SessionRecord) -> SessionStatus:
