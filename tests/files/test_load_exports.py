@@ -26,6 +26,7 @@ MAPPING = {
     "cost_column": "Linehaul",
     "volume_source": "rows",
 }
+ALL_DATES = {"value_meaning": "Shipped:*=count"}
 REEFER = {"filter_column": "Equipment", "filter_value": "reefer"}
 
 
@@ -45,14 +46,20 @@ def save_options(data=LOADS, spec=None, **options):
 @pytest.mark.parametrize(
     ("options", "expected"),
     [
-        ({}, {OREGON: (980, 5), MAINE: (7000, 1)}),
-        ({"duplicates": "max"}, {OREGON: (1300, 5), MAINE: (7000, 1)}),
+        (ALL_DATES, {OREGON: (980, 5), MAINE: (7000, 1)}),
+        ({"duplicates": "max", **ALL_DATES}, {OREGON: (1300, 5), MAINE: (7000, 1)}),
         ({"date_column": "Shipped", **REEFER}, {OREGON: (1050, 2), MAINE: (7000, 1)}),
         ({"date_column": "Shipped", "date_from": "2027-03-31"}, {OREGON: (1100, 1)}),
         ({"date_column": "Shipped", "date_to": "2027-03-01"}, {OREGON: (1000, 1)}),
         ({"date_column": "Shipped", "date_from": "2027-03-31", "date_to": "2027-04-30"}, {OREGON: (1200, 2)}),
-        ({"filter_column": ("Equipment", "O State"), "filter_value": ("Reefer", "OR")}, {OREGON: (1075, 4)}),
-        ({"filter_column": ("Month", "Month"), "filter_value": ("Feb", "Apr")}, {OREGON: (1100, 2)}),
+        (
+            {"filter_column": ("Equipment", "O State"), "filter_value": ("Reefer", "OR"), **ALL_DATES},
+            {OREGON: (1075, 4)},
+        ),
+        (
+            {"filter_column": ("Month", "Month"), "filter_value": ("Feb", "Apr"), **ALL_DATES},
+            {OREGON: (1100, 2)},
+        ),
     ],
 )
 def test_rows_are_selected_and_counted(options, expected):
@@ -172,7 +179,7 @@ def test_saved_options_follow_the_period(dates):
     saved = save_options(date_column="Shipped", **dates, **MAPPING, **REEFER)
     assert read_loads("2027-04", saved) == {OREGON: (1300, 1)}
     assert read_loads("2027-03", saved, filter_column="Equipment", filter_value="Van") == {OREGON: (600, 1)}
-    assert read_loads("2027-04", saved, **MAPPING) == read_loads(**MAPPING)
+    assert read_loads("2027-04", saved, **MAPPING, **ALL_DATES) == read_loads(**MAPPING, **ALL_DATES)
     with pytest.raises(InvalidInputError, match="no header row"):
         read_loads("2027-04", saved, saved_options="ignore")
 
@@ -186,7 +193,7 @@ def test_saved_options_follow_the_period(dates):
             "had date_from 2027-02-01 and date_to 2027-02-28; set date_from and date_to for period '2027-04'",
         ),
         (
-            {"filter_column": "Month", "filter_value": "Feb"},
+            {"filter_column": "Month", "filter_value": "Feb", **ALL_DATES},
             {"filter_column": "Month", "filter_value": "Mar"},
             "selected 'Feb' in column 'Month'; set all filters again",
         ),
@@ -201,7 +208,10 @@ def test_saved_selection_of_dates_does_not_carry_over(february, march, message):
 
 
 def test_saved_options_do_not_apply_to_another_kind_of_file():
-    assert preview_file("Lane;Cost\nSEA-PDX;700\n", saved=save_options(**MAPPING)).saved_options == {}
+    assert (
+        preview_file("Lane;Cost\nSEA-PDX;700\n", saved=save_options(**MAPPING, **ALL_DATES)).saved_options
+        == {}
+    )
     text = "lane,load,cost\nSEA-PDX,1,700\nSEA-PDX,2,800\n"
     saved = save_options(text, SPEC, duplicates="mean")
     assert preview_file(text, saved=saved).saved_options == {"duplicates": "mean"}
@@ -210,12 +220,12 @@ def test_saved_options_do_not_apply_to_another_kind_of_file():
 
 
 def test_saved_encoding_does_not_reject_another_file():
-    options = ReadOptions(encoding="utf-16", **MAPPING)
+    options = ReadOptions(encoding="utf-16", **MAPPING, **ALL_DATES)
     saved = parse_file(LOADS.encode("utf-16"), create_load_spec(), options).options_to_save
     assert read_costs("lane;cost\nSEA-PDX;1700\n", saved=saved) == {"SEA-PDX": 1700}
 
 
 def test_sheet_and_kept_outliers_are_not_saved():
-    assert save_options(sheet="March", outliers="keep", hidden_cells="keep", **MAPPING) == save_options(
-        **MAPPING
-    )
+    assert save_options(
+        sheet="March", outliers="keep", hidden_cells="keep", **MAPPING, **ALL_DATES
+    ) == save_options(**MAPPING, **ALL_DATES)

@@ -7,16 +7,16 @@ import pytest
 from peermean.files.options import ReadOptions, parse_option_pairs
 from tests.open_bugs.clusters import announce_session, run_members
 
-DATA = b"lane,customer,day,cost\nA-B,X,2026-12-01,1500\nA-B,Y,2026-11-01,2500\n"
+DATA = b"lane,customer,day,cost\nA-B,X,2026-12-20,1500\nA-B,Y,2026-12-01,2500\n"
 FILTER = {"filter_column": "customer", "filter_value": "X"}
-DATES = {"date_column": "day", "date_from": "2026-11-15", "date_to": "2026-12-31"}
+DATES = {"date_column": "day", "date_from": "2026-12-15", "date_to": "2026-12-31"}
 CASES = {
     "empty filters": (FILTER, {"filter_column": (), "filter_value": ()}),
     "no filters": (FILTER, {"filter_column": None, "filter_value": None}),
     "no filter column": (FILTER, {"filter_column": None}),
     "no date column": (DATES, {"date_column": None}),
-    "no first date": (DATES | {"date_from": "2026-12-01"}, {"date_from": "2026-11-01", "date_to": None}),
-    "no meanings": ({"value_meaning": ("customer:X=count", "day:2026-11-01=skip")}, {"value_meaning": ()}),
+    "no first date": (DATES | {"date_from": "2026-12-20"}, {"date_from": "2026-12-01", "date_to": None}),
+    "no meanings": ({"value_meaning": ("customer:X=count", "day:2026-12-01=skip")}, {"value_meaning": ()}),
 }
 
 

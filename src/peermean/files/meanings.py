@@ -10,8 +10,8 @@ from peermean.files.texts import normalize_column_name
 
 _ENTRY = re.compile(
     r"(?P<key>.+)= *(?:(?P<action>count|add|subtract|skip|flat)"
-    r"|per +(?:(?P<divisor>[1-9][0-9]{0,8}) +)?(?P<column>.+)"
-    r"|total +of +(?P<count_column>.+)|times +(?P<factor>[0-9]{1,9}(?:\.[0-9]{1,9})?))",
+    r"|(?:(?P<sign>add|subtract) +)?(?:per +(?:(?P<divisor>[1-9][0-9]{0,8}) +)?(?P<column>.+)"
+    r"|total +of +(?P<count_column>.+)|times +(?P<factor>[0-9]{1,9}(?:\.[0-9]{1,9})?)))",
     re.I | re.S,
 )
 _MAX_ENTRY_LENGTH = 1000
@@ -21,13 +21,23 @@ NUMBER_AFTER_PREFIX = re.compile("[0-9].*")
 class Meaning(NamedTuple):
     """The `action` `per` multiplies the amount by `factor`, and by the row's `quantity_column` if set.
 
-    With `is_total`, that quantity divides it.
+    With `is_total`, that quantity divides it. `sign` is `add` or `subtract` if the entry states how the
+    product of a cost column counts.
     """
 
     action: str
     quantity_column: str = ""
     factor: Decimal = Decimal(1)
     is_total: bool = False
+    sign: str = ""
+
+    @property
+    def text(self) -> str:
+        """How an entry spells the action `per`, without its sign."""
+        if not self.quantity_column:
+            return f"times {self.factor:f}"
+        divisor = "" if self.factor == 1 else f"{round(1 / self.factor)} "
+        return f"total of {self.quantity_column}" if self.is_total else f"per {divisor}{self.quantity_column}"
 
 
 class ValueMeanings:
@@ -45,7 +55,13 @@ class ValueMeanings:
             action = (match["action"] or "per").lower()
             factor = Decimal(match["factor"] or 1) / int(match["divisor"] or 1)
             column = match["column"] or match["count_column"] or ""
-            meaning = Meaning(action, column, factor, bool(match["count_column"]))
+            meaning = Meaning(
+                action, column, factor, bool(match["count_column"]), (match["sign"] or "").lower()
+            )
+            if meaning.sign and ":" in match["key"]:
+                raise InvalidInputError(
+                    f"value_meaning {entry[:80]!r} has a sign, so it must name a cost column"
+                )
             if self.by_key.setdefault(_normalize_key(match["key"]), meaning) != meaning:
                 raise InvalidInputError(f"value_meaning has two meanings for {match['key'][:80]!r}")
         self._columns = {key.partition(":")[0] for key in self.by_key if ":" in key}

@@ -90,6 +90,10 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     distance_column: Annotated[
         str | None, Meta(description="Column with the distance that multiplies a rate per mile or kilometer.")
     ] = _UNSET
+    minimum_column: Annotated[
+        str | None,
+        Meta(description="Column with a minimum charge, to which the first cost column is raised."),
+    ] = _UNSET
     unit_rates: Annotated[
         Literal["convert", "keep"], Meta(description="With keep, a rate per mile or other unit is the cost.")
     ] = _mark_default("convert")
@@ -103,6 +107,13 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
             "are separate loads. add-related also adds 4821-1 and 4821-2. By default the file must show it."
         ),
     ] = _UNSET
+    version_column: Annotated[
+        str | None, Meta(description="Column with a time or number. Only a load's latest rows count.")
+    ] = _UNSET
+    partial_loads: Annotated[
+        Literal["error", "skip", "keep"],
+        Meta(description="Rule for a load of which a filter or the date range leaves out some rows."),
+    ] = _mark_default("error")
     value_meaning: Annotated[
         Repeatable,
         Meta(
@@ -171,6 +182,10 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         Repeatable,
         Meta(description="Worksheet to read; by default the only one with the columns. May be repeated."),
     ] = None
+    confirm_layout: Annotated[
+        str | None,
+        Meta(description="Code of the file's header, from a dry run. It confirms the roles of the columns."),
+    ] = _UNSET
     saved_options: Annotated[
         Literal["use", "ignore"],
         Meta(description="Whether the options of the topic's last submission apply."),
@@ -185,6 +200,8 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
             raise InvalidInputError("cost_column must name at least one column")
         if self.distance_column and self.unit_rates == "keep":
             raise InvalidInputError("distance_column cannot be set while unit_rates is keep")
+        if self.version_column and not self.load_column:
+            raise InvalidInputError("version_column needs load_column")
         if bool(self.origin_column) != bool(self.destination_column):
             raise InvalidInputError("origin_column and destination_column must be set together")
         if len(_to_tuple(self.filter_column)) != len(_to_tuple(self.filter_value)):
@@ -217,6 +234,11 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     def query_parameters(self) -> dict[str, Any]:
         """The inverse of `parse_option_pairs`."""
         return self.explicit_values | dict.fromkeys(self.cleared_names, "")
+
+    @property
+    def explicit_lists(self) -> dict[str, list[str]]:
+        """The `query_parameters`, with a list of values for each."""
+        return {name: list(_to_tuple(value)) for name, value in self.query_parameters.items() if value != ()}
 
     @property
     def lane_layouts(self) -> list[tuple[tuple[str, ...], ...]]:
@@ -308,6 +330,11 @@ def parse_option_pairs(pairs: Iterable[tuple[str, str]]) -> ReadOptions:
     return parse_read_options(
         parameters | {name: None for name in clearable_names if values.get(name) == [""]}
     )
+
+
+def parse_option_values(values: Mapping[str, Iterable[str]]) -> ReadOptions:
+    """The inverse of `ReadOptions.explicit_lists`."""
+    return parse_option_pairs((name, value) for name, items in values.items() for value in items)
 
 
 def get_option_descriptions() -> dict[str, str]:

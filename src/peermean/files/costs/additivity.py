@@ -42,13 +42,17 @@ def find_amount_problem(records: list[Record], options: ReadOptions) -> str | No
     if options.load_amounts == "repeated":
         problem = "load_amounts is repeated, but the load's rows have different amounts"
         return (
-            None if are_equal else f"{problem}; set cost_column to its total, or value_meaning to skip rows"
+            None
+            if are_equal
+            else f"{problem}; set cost_column to its total, version_column if they are versions, or "
+            "value_meaning to skip rows"
         )
     if options.load_amounts in ("add", "add-related") or (not are_equal and are_additive(records)):
         return None
     return (
         f"the rows of load {records[0].load_id[:40]!r} may repeat or replace each other; "
-        f"{LOAD_AMOUNTS_HINT}, or set value_meaning to skip the replaced rows"
+        f"{LOAD_AMOUNTS_HINT}, or set version_column if they are versions, or value_meaning to skip the "
+        "replaced rows"
     )
 
 

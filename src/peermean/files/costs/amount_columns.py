@@ -1,251 +1,223 @@
-"""Accounts for the numbers beside a cost, and for what the name and format of a cost column state.
+"""Accounts for what the name and format of a cost column state, and for its relation to other columns.
 
-An unread column of numbers needs a meaning if it may reduce or classify costs. The arithmetic between the
-columns shows whether a cost is a total of several loads, a percentage, or a part of another cost column.
+The arithmetic between the columns shows whether a cost is a total of several loads, a percentage, or a part
+of another cost column.
 """
 
-import math
 import re
 from collections.abc import Iterator, Sequence
-from itertools import combinations, islice
+from math import log
+from statistics import pvariance
 
-from peermean.files.costs.captions import describe_conversions, has_quantity_column
+from peermean.files.costs.captions import describe_conversions, get_declared_sign, has_quantity_column
+from peermean.files.costs.column_sample import MAX_FACTOR_COUNT, ColumnSample, Values, is_product
 from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.findings import Findings
-from peermean.files.costs.label_columns import SAMPLE_ROW_COUNT, split_column_name
-from peermean.files.costs.load_numbers import LOAD_COLUMN
 from peermean.files.costs.matrices import COST_WORD, OTHER_QUANTITY
+from peermean.files.costs.problems import Answer, create_meaning_answer, list_conversion_answers
+from peermean.files.costs.unread_amounts import MAX_CODE, UnreadAmountChecker, names_charge, names_quantity
 from peermean.files.costs.vocabulary import (
+    COUNT_COLUMN,
     DEDUCTION_WORD,
     DESCRIPTIVE_FLAG_COLUMN,
     FLAT_UNIT,
     PIVOT_CAPTION,
     QUANTITY_UNIT,
     SCALE_WORD,
+    TOTAL_COLUMN,
     classify_column,
-    classify_value,
 )
 from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Cell, get_format_suffix
-from peermean.files.readers.numbers import has_currency, is_placeholder, parse_possible_values
+from peermean.files.readers.numbers import has_currency
+from peermean.statistics.spec import SessionSpec
 
-Values = dict[int, float]
-"""The numbers of one row, by column index."""
+_Suspicion = tuple[str, list[Answer]]
+"""The end of a sentence about a cost column, and its answers."""
 
-_CREDIT_COLUMN = re.compile(
-    r"(?!.*(?:limit|terms|days|score|\bno\b|number|#))"
-    rf"(?:.*(?:{DEDUCTION_WORD.pattern}|credited|adjust|revers|writ+en?.?off)|cr\b)"
-)
-_NUMBER_COLUMN = re.compile(
-    r"#|\b(?:id|n[or]|num|number|ref|row|pos|min|max|rank|length|deadhead"
-    r"|fees?|margin|revenue|profit|balance)\b"
-)
-_CENTS = re.compile(r"[.,][0-9]{2}$")
-_RATIO = re.compile(r"0[.,][0-9]{3,}$")
-_COUNT_COLUMN = re.compile(
-    rf"(?:.*[ #])?(?:loads|trips|shipments|moves)|volume|n|count\b.*|(?:{FLAT_UNIT}|order"
-    r"|invoice) count|anzahl"
-)
 _MEASURE_COLUMN = re.compile(r"(?:.* )?(?:class|axles|kms|kilomet(?:er|re)s)")
 """These names end like a plural, but do not count loads."""
+_PER_LOAD_WORD = re.compile("per |/|rate|price|avg|average|mean")
 _SUM_COLUMN = re.compile(
-    r"(?!.*(?:per |/|rate|price|avg|average|mean)).*(?:\bsum|total|spend|gesamt|amount|paid|billed)"
+    rf"(?!.*(?:{_PER_LOAD_WORD.pattern})).*(?:\bsum|total|spend|gesamt|amount|paid|billed)"
 )
-_TOTAL_COLUMN = re.compile(r"(?:grand |invoice )?total(?: (?:cost|amount|charge|rate|due)s?)?|all[ -]?in.*")
 _PERCENTAGE_COLUMN = re.compile(r"(?:\b(?:fuel|fsc|surcharge|tax|vat) ?)+")
 _FORMAT_UNIT = re.compile(
     rf"%|(?:/ ?|\bper )(?!{FLAT_UNIT})(?:100 ?)?(?:{QUANTITY_UNIT.pattern})"
     rf"|{SCALE_WORD.pattern}|^cr$"
 )
-_MAX_COLUMN_COUNT, _MAX_TERM_COUNT, _MAX_FACTOR_COUNT = 16, 4, 64
-"""Bounds of the search for a sum or a product among the columns."""
-_MAX_CODE, _MAX_CODE_COUNT, _MAX_PERCENTAGE, _MIN_RATE_TO_COUNT_RATIO = 999, 8, 50, 20
+_MAX_PERCENTAGE, _MIN_RATE_TO_COUNT_RATIO = 50, 20
 
 
 class AmountColumnChecker:
     """Takes the selected rows that have a catalog lane, with or without a cost."""
 
     def __init__(
-        self, source: CostTable, options: ReadOptions, meanings: ValueMeanings, number_index: int | None
+        self,
+        source: CostTable,
+        spec: SessionSpec,
+        options: ReadOptions,
+        meanings: ValueMeanings,
+        number_index: int | None,
     ) -> None:
         self._table = table = source.table
         self._options, self._meanings = options, meanings
         self._has_load_numbers = number_index is not None
-        self._cost_indexes, self._volume_indexes = (
-            source.cost_indexes,
-            source.value_indexes[len(source.cost_indexes) :],
-        )
-        self._names = {
-            index: split_column_name(table, index)
-            for index in range(len(table.names))
-            if index in source.value_indexes or index not in (*table.indexes, number_index)
+        self._cost_indexes = source.cost_indexes
+        self._volume_indexes = source.value_indexes[len(source.cost_indexes) :]
+        self._sample = ColumnSample(source, number_index)
+        self._names = self._sample.names
+        self.unread = UnreadAmountChecker(source, self._sample, spec, options, meanings)
+        names = {index: table.get_name(index) for index in source.cost_indexes}
+        self._signs = {
+            index: get_declared_sign(meanings, name)
+            for index, name in names.items()
+            if get_declared_sign(meanings, name) or not meanings.find_meaning(name, name)
         }
-        self._undeclared_indexes = [
-            index
-            for index in source.cost_indexes
-            if not meanings.find_meaning(table.names[index], table.names[index])
-        ]
-        self._examples: dict[int, dict[tuple[str, bool], int]] = {
-            index: {}
-            for index, name in self._names.items()
-            if index not in source.value_indexes
-            and not meanings.covers_column(self._get_name(index))
-            and (_CREDIT_COLUMN.match(name) or (options.has_loads and classify_column(name) == "other"))
-        }
-        """By unread column, the first row with each text, and with or without a cost."""
+        """The cost columns without a declared unit, each with its declared sign."""
         self._formats: dict[tuple[int, str], int] = {}
-        self._sample: list[Sequence[Cell]] = []
 
     def add_row(self, row_number: int, cells: Sequence[Cell], texts: Sequence[str]) -> None:
         has_cost = any(texts[index].strip("0.,-$€£ ") for index in self._cost_indexes)
-        if has_cost and len(self._sample) < SAMPLE_ROW_COUNT:
-            self._sample.append(cells)
-        for index, examples in self._examples.items():
-            if len(examples) < SAMPLE_ROW_COUNT or not has_cost:
-                examples.setdefault((texts[index], has_cost), row_number)
-        for index in self._undeclared_indexes if has_cost and self._table.delimiter is None else ():
+        if has_cost:
+            self._sample.add_row(cells)
+        self.unread.add_row(row_number, texts, has_cost)
+        for index in self._signs if has_cost and self._table.delimiter is None else ():
             self._formats.setdefault((index, get_format_suffix(cells[index])), row_number)
 
     def report_suspects(self, findings: Findings) -> None:
-        rows = [{index: _parse_value(cells[index]) for index in self._names} for cells in self._sample]
-        for index, problem in dict(self._find_cost_problems(rows)).items():
-            if index in self._undeclared_indexes:
-                findings.add_error(f"column {self._get_name(index)!r} {problem}")
-        for index in self._examples:
-            if row_number := self._find_unexplained_row(index, rows):
-                name = self._get_name(index)
-                findings.add_error(
-                    f"row {row_number}: column {name!r} has an unread number that may change a cost; "
-                    f"set value_meaning to {f'{name}:*=count'!r} if it does not, or as in "
-                    f"{f'{name}:NUMBER=skip'!r} for a code. For amounts, add it as a cost_column, with "
-                    f"value_meaning {f'{name}=subtract'!r} or {f'{name}=add'!r}"
-                )
+        suspicions = {index: item for index in self._signs for item in self._find_cost_problems(index)}
+        for index, (problem, answers) in suspicions.items():
+            name = self._table.get_name(index)
+            findings.add_error(f"column {name!r} {problem}", answers, name)
+        self.unread.report_suspects(findings)
 
-    def _get_name(self, index: int) -> str:
-        return self._table.names[index] or f"column {index + 1}"
-
-    def _find_unexplained_row(self, index: int, rows: list[Values]) -> int | None:
-        """Return a row whose number in the unread column `index` may be a credit or a code."""
-        name, examples = self._names[index], self._examples[index]
-        numbers = {
-            key: value
-            for key in examples
-            if (value := _parse_value(key[0]))
-            and not self._meanings.find_column_meaning(self._get_name(index), key[0])
-        }
-        if not numbers:
-            return None
-        first_row = examples[next(iter(numbers))]
-        uncosted_rows = [examples[key] for key in numbers if not key[1]]
-        if _CREDIT_COLUMN.match(name):
-            cost_index = self._cost_indexes[0]
-            negated_rows = [row | {index: -abs(row[index])} for row in rows]
-            is_net = "net" in self._names[cost_index].split() or self._is_sum(
-                negated_rows, cost_index, [index]
-            )
-            return next(iter(uncosted_rows), None if is_net else first_row)
-        is_named = (
-            classify_value(name, "type")
-            or LOAD_COLUMN.fullmatch(name)
-            or any(
-                pattern.search(name)
-                for pattern in (OTHER_QUANTITY, QUANTITY_UNIT, DESCRIPTIVE_FLAG_COLUMN, _NUMBER_COLUMN)
-            )
-        )
-        texts = {text for text, _ in examples if not is_placeholder(text)}
-        if is_named or texts <= {"", "0", "1"} or not all(map(parse_possible_values, texts - {""})):
-            return None  # `labels` checks flags and words.
-        if len(uncosted_rows) == len(numbers):  # The other side of a ledger.
-            return first_row
-        if (
-            not name
-            or COST_WORD.search(name)
-            or (name.endswith("s") and max(numbers.values()) < _MAX_CODE_COUNT)
-        ):
-            return None  # A side table, a charge that `cost_column` leaves out, or a count.
-        is_sparse = 3 * sum(not row[index] for row in rows) >= len(rows)
-        has_amounts = is_sparse or any(_CENTS.search(text) or has_currency(text) for text in texts)
-        has_codes = 1 < len(texts) <= _MAX_CODE_COUNT and all(
-            text.isdigit() and int(text) <= _MAX_CODE for text in texts
-        )
-        is_part = self._is_sum(rows, self._cost_indexes[0], [index])
-        is_ratio = max(map(abs, numbers.values())) < 1 and any(map(_RATIO.match, texts))
-        # Over half of most costs is another price of the loads, unless a load has none.
-        large_count = sum(2 * row[index] > row[self._cost_indexes[0]] > 0 for row in rows)
-        is_price = all(row[index] for row in rows) and 2 * large_count > len(rows) > 1
-        has_deductions = has_amounts and not (is_ratio or is_price)
-        return first_row if (has_deductions or has_codes) and not is_part else None
-
-    def _find_cost_problems(self, rows: list[Values]) -> Iterator[tuple[int, str]]:
-        """Yield a cost column's index, and the end of a sentence about it."""
-        for (index, suffix), row_number in self._formats.items():
-            has_unit = _FORMAT_UNIT.search(suffix) or has_quantity_column(
-                self._table, re.split("/|per ", suffix)[-1]
-            )
-            if has_unit and self._options.unit_rates != "keep":
-                yield (
-                    index,
-                    f"displays {suffix[:40]!r} in row {row_number}; "
-                    + describe_conversions(self._get_name(index)),
-                )
-        for index in self._undeclared_indexes:
-            name = self._get_name(index)
-            if SCALE_WORD.search(self._names[index]):
-                yield index, f"is named with a scale; {describe_conversions(name)}"
+    def _find_cost_problems(self, index: int) -> Iterator[_Suspicion]:
+        """The last one is reported. `add` declares whole amounts, unless the column displays a unit."""
+        name, sign, rows = self._table.get_name(index), self._signs[index], self._sample.rows
+        hint, conversions = describe_conversions(name, sign), list_conversion_answers(name, sign)
+        if not sign:
+            yield from self._find_total_problems(rows, index)
             if self._is_unit_rate(rows, index) and not any(
                 item.action == "per" for item in self._meanings.by_key.values()
             ):
+                yield f"times a quantity gives another column, so it may be a rate; {hint}", conversions
+        if sign != "add " and SCALE_WORD.search(self._names[index]):
+            yield f"is named with a scale; {hint}", conversions
+        if sign != "add " and self._is_percentage(rows, index, -1 if sign else 1):
+            entry = f"{name}={sign}per 100 {self._table.header.get_reference(self._cost_indexes[0]).lower()}"
+            whole_entry = f"{name}={'subtract times 1' if sign else 'add'}"
+            yield (
+                f"may be a percentage; set value_meaning to {entry!r}, or to {whole_entry!r} if it has "
+                "amounts",
+                [create_meaning_answer("A percentage", entry), create_meaning_answer("Amounts", whole_entry)],
+            )
+        for (other, suffix), row_number in self._formats.items():
+            unit = re.split("/|per ", suffix)[-1]
+            has_unit = other == index and (
+                _FORMAT_UNIT.search(suffix) or has_quantity_column(self._table, unit)
+            )
+            if has_unit and self._options.unit_rates != "keep":
+                yield f"displays {suffix[:40]!r} in row {row_number}; {hint}", conversions
+
+    def _find_total_problems(self, rows: list[Values], index: int) -> Iterator[_Suspicion]:
+        name, header = self._table.get_name(index), self._table.header
+        hint = f"set value_meaning to {f'{name}=count'!r} if it is the cost of one"
+        one_load = create_meaning_answer("It is the cost of one load", f"{name}=count")
+        is_only_total = index == self._cost_indexes[0] and not self._has_load_numbers
+        if (count_index := self._find_load_count(rows, index)) is not None:
+            count_name = self._table.get_name(count_index)
+            entry = f"{name}=total of {header.get_reference(count_index).lower()}"
+            yield (
+                f"may be the total of several loads; set value_meaning to {entry!r}, or to "
+                f"{f'{name}=count'!r} if it is the cost of one",
+                [create_meaning_answer(f"Divide it by {count_name!r}", entry), one_load],
+            )
+        elif is_only_total and (mean_index := self._find_mean(rows, index)) is not None:
+            mean_name, pair = (
+                self._table.get_name(mean_index),
+                ("cost_column", header.get_reference(mean_index)),
+            )
+            yield (
+                f"is a multiple of column {mean_name!r}, so it may be the total of several loads; set "
+                f"cost_column to that one, or {hint}",
+                [Answer(f"Read {mean_name!r} in its place", (pair,), replaces_values=True), one_load],
+            )
+        elif is_only_total and (match := PIVOT_CAPTION.fullmatch(name)) and not match["mean"]:
+            yield f"may cover several loads; summarize the costs by their average, or {hint}", [one_load]
+        for other in self._cost_indexes:
+            if other != index and self._includes_column(rows, index, other):
+                other_name, pair = self._table.get_name(other), ("cost_column", header.get_reference(index))
                 yield (
-                    index,
-                    "times a quantity gives another column, so it may be a rate; "
-                    + describe_conversions(name),
+                    f"may include column {other_name!r}; name only one as cost_column, or set value_meaning "
+                    f"to {f'{name}=add'!r} if it does not",
+                    [
+                        Answer(f"Read only {name!r}", (pair,), replaces_values=True),
+                        create_meaning_answer(f"It does not include {other_name!r}", f"{name}=add"),
+                    ],
                 )
-            if (count_index := self._find_load_count(rows, index)) is not None:
-                entry = f"{name}=total of {self._get_name(count_index)}"
-                problem = f"may be the total of several loads; set value_meaning to {entry!r}"
-                yield index, f"{problem}, or to {f'{name}=count'!r} if it is the cost of one"
-            elif (
-                (match := PIVOT_CAPTION.fullmatch(name))
-                and not match["mean"]
-                and index == self._cost_indexes[0]
-                and not self._has_load_numbers
+
+    def _find_mean(self, rows: list[Values], cost_index: int) -> int | None:
+        """Return an unread column of amounts of which each cost is a whole multiple, up to their rounding."""
+        for index in self._sample.list_numeric_indexes(rows, MAX_FACTOR_COUNT):
+            name = self._names[index]
+            if index in (*self._cost_indexes, *self._volume_indexes) or names_charge(name):
+                continue
+            pairs = [(row[cost_index], row[index]) for row in rows if row[cost_index]]
+            is_named = bool(_PER_LOAD_WORD.search(name)) and not OTHER_QUANTITY.search(name)
+            if (names_quantity(name) and not is_named) or not all(
+                mean > _MAX_PERCENTAGE for _, mean in pairs
             ):
-                problem = "may cover several loads; summarize the costs by their average"
-                yield (
-                    index,
-                    f"{problem}, or set value_meaning to {f'{name}=count'!r} if it is the cost of one",
-                )
-            if self._is_percentage(rows, index):
-                entry = f"{name}=per 100 {self._get_name(self._cost_indexes[0])}"
-                problem = f"may be a percentage; set value_meaning to {entry!r}"
-                yield index, f"{problem}, or to {f'{name}=add'!r} if it has amounts"
-            for other in self._cost_indexes:
-                if other != index and self._includes_column(rows, index, other):
-                    problem = f"may include column {self._get_name(other)!r}; name only one as cost_column"
-                    yield index, f"{problem}, or set value_meaning to {f'{name}=add'!r} if it does not"
+                continue
+            counts = [round(cost / mean) for cost, mean in pairs]
+            are_multiples = all(
+                abs(cost - count * mean) <= count * (0.5 if mean.is_integer() else 0.005) + 0.005
+                for (cost, mean), count in zip(pairs, counts, strict=True)
+            )
+            # Round numbers under an unknown name may be multiples of one amount by chance.
+            is_regular = is_named or (len(set(counts)) > 1 and len({mean for _, mean in pairs}) > 1)
+            if are_multiples and is_regular and max(counts, default=0) > 1:
+                return index
+        return None
 
     def _find_load_count(self, rows: list[Values], cost_index: int) -> int | None:
         """Return the column with the number of loads that the cost may cover."""
         for index, name in self._names.items():
-            is_count = index in self._volume_indexes or bool(_COUNT_COLUMN.fullmatch(name))
+            is_count = index in self._volume_indexes or bool(COUNT_COLUMN.fullmatch(name))
             multiples = [row for row in rows if row[index] >= 2 and row[cost_index]]
             if index in self._cost_indexes or not multiples or not (is_count or self._may_count_loads(index)):
                 continue
-            others = set(self._list_numeric_indexes(rows, _MAX_FACTOR_COUNT)) - {index, cost_index}
+            others = set(self._sample.list_numeric_indexes(rows, MAX_FACTOR_COUNT)) - {index, cost_index}
             for other in others:
                 # A quantity with a small rate is the miles or the weight of one load.
                 loads = [
                     row for row in multiples if is_count or row[other] > _MIN_RATE_TO_COUNT_RATIO * row[index]
                 ]
-                if _is_product(loads, cost_index, index, other):
+                if is_product(loads, cost_index, index, other):
                     return index
             is_cubic_volume = name == "volume" and self._options.volume_source == "rows"
             is_count = is_count or self._is_unknown_count(rows, index)
-            is_named = is_count and not is_cubic_volume and _SUM_COLUMN.match(self._names[cost_index])
-            if is_named and not any(_is_product(multiples, other, index, cost_index) for other in others):
+            is_sum = _SUM_COLUMN.match(self._names[cost_index]) or self._grows_with(rows, cost_index, index)
+            is_named = is_count and not is_cubic_volume and is_sum
+            if is_named and not any(is_product(multiples, other, index, cost_index) for other in others):
                 return index
         return None
+
+    def _grows_with(self, rows: list[Values], cost_index: int, count_index: int) -> bool:
+        """Whether the costs vary less once they are divided by the counts, and are not named as rates."""
+        pairs = [
+            (row[cost_index], row[count_index]) for row in rows if min(row[cost_index], row[count_index]) > 0
+        ]
+        if (
+            len(pairs) < 2
+            or self._names[cost_index] == "cost"
+            or _PER_LOAD_WORD.search(self._names[cost_index])
+        ):
+            return False
+        return pvariance([log(cost / count) for cost, count in pairs]) < pvariance(
+            [log(cost) for cost, _ in pairs]
+        )
 
     def _is_unknown_count(self, rows: list[Values], index: int) -> bool:
         """Whether a column has whole numbers under a plural name, in a file without load numbers."""
@@ -256,8 +228,8 @@ class AmountColumnChecker:
             and not _MEASURE_COLUMN.fullmatch(name)
             and classify_column(name) in ("other", "attribute")
             and not DESCRIPTIVE_FLAG_COLUMN.search(name)
-            and not self._meanings.covers_column(self._get_name(index))
-            and all(row[index].is_integer() and row[index] <= _MAX_CODE for row in rows)
+            and not self._meanings.covers_column(self._table.get_name(index))
+            and all(row[index].is_integer() and row[index] <= MAX_CODE for row in rows)
         )
 
     def _may_count_loads(self, index: int) -> bool:
@@ -269,30 +241,37 @@ class AmountColumnChecker:
     def _is_unit_rate(self, rows: list[Values], cost_index: int) -> bool:
         """Whether another column is the cost times a quantity such as the pallets."""
         return self._options.unit_rates != "keep" and any(
-            _is_product([row for row in rows if row[index] > 1], other, index, cost_index)
+            is_product([row for row in rows if row[index] > 1], other, index, cost_index)
             for index, name in self._names.items()
             if QUANTITY_UNIT.search(name) and index not in (cost_index, *self._volume_indexes)
-            for other in set(self._list_numeric_indexes(rows, _MAX_FACTOR_COUNT)) - {index, cost_index}
+            for other in set(self._sample.list_numeric_indexes(rows, MAX_FACTOR_COUNT)) - {index, cost_index}
         )
 
-    def _is_percentage(self, rows: list[Values], index: int) -> bool:
+    def _is_percentage(self, rows: list[Values], index: int, sign: int) -> bool:
+        """`sign` is -1 for a subtracted column."""
         base_index = self._cost_indexes[0]
-        rows = [row for row in rows if row[index] and row[base_index]]
+        rows = [
+            row | {index: -abs(row[index])} if sign < 0 else row
+            for row in rows
+            if row[index] and row[base_index]
+        ]
         if index == base_index or not rows or self._options.unit_rates == "keep":
             return False
-        totals = [other for other in self._list_numeric_indexes(rows) if other not in self._cost_indexes]
-        if any(self._is_sum(rows, total, [base_index, index], 0) for total in totals):
+        totals = [
+            other for other in self._sample.list_numeric_indexes(rows) if other not in self._cost_indexes
+        ]
+        if any(self._sample.is_sum(rows, total, [base_index, index], 0) for total in totals):
             return False
         converted = [row | {index: row[base_index] * row[index] / 100} for row in rows]
-        if any(all(abs(row[index] - row[other]) < 0.05 for row in converted) for other in totals):
+        if any(all(abs(abs(row[index]) - abs(row[other])) < 0.05 for row in converted) for other in totals):
             return True
         is_constant = len({row[index] for row in rows}) == 1 < len({row[base_index] for row in rows})
         is_small = all(
             2 <= row[index] <= _MAX_PERCENTAGE and (is_constant or 20 * row[index] <= row[base_index])
             for row in rows
         )
-        has_amounts = any(has_currency(cells[index]) for cells in self._sample)
-        return any(self._is_sum(converted, total, [base_index, index], 0) for total in totals) or bool(
+        has_amounts = any(has_currency(cells[index]) for cells in self._sample.cell_rows)
+        return any(self._sample.is_sum(converted, total, [base_index, index], 0) for total in totals) or bool(
             is_small
             and len(rows) > 1
             and not has_amounts
@@ -306,34 +285,8 @@ class AmountColumnChecker:
         ):
             return False
         included_words = self._names[index].partition("incl")[2].split()
-        if self._is_sum(rows, index, [other]) or not set(included_words).isdisjoint(
+        if self._sample.is_sum(rows, index, [other]) or not set(included_words).isdisjoint(
             self._names[other].split()
         ):
             return True
-        return bool(_TOTAL_COLUMN.fullmatch(self._names[index])) and not self._is_sum(rows, index, [])
-
-    def _list_numeric_indexes(self, rows: list[Values], max_count: int = _MAX_COLUMN_COUNT) -> list[int]:
-        return list(islice((index for index in self._names if any(row[index] for row in rows)), max_count))
-
-    def _is_sum(self, rows: list[Values], total: int, terms: list[int], min_count: int = 1) -> bool:
-        """Whether column `total` is in all `rows` the sum of `terms` and `min_count` or more others."""
-        others = [
-            index for index in self._list_numeric_indexes(rows) if index != total and index not in terms
-        ]
-        return bool(rows) and any(
-            all(abs(sum(row[index] for index in (*terms, *more)) - row[total]) < 0.05 for row in rows)
-            for count in range(min_count if terms else 2, _MAX_TERM_COUNT + 1)
-            for more in combinations(others, count)
-        )
-
-
-def _is_product(rows: list[Values], product: int, first: int, second: int) -> bool:
-    """Whether column `product` is in most `rows` the product of the columns `first` and `second`."""
-    return 2 * sum(math.isclose(row[first] * row[second], row[product], rel_tol=0.001) for row in rows) > len(
-        rows
-    )
-
-
-def _parse_value(cell: Cell) -> float:
-    """Return 0 for a cell without a number. Of two readings, that with a thousands separator applies."""
-    return float(max(parse_possible_values(cell), key=abs, default=0))
+        return bool(TOTAL_COLUMN.fullmatch(self._names[index])) and not self._sample.is_sum(rows, index, [])

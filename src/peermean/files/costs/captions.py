@@ -8,8 +8,8 @@ import re
 from collections.abc import Sequence
 from itertools import islice
 
-from peermean.errors import InvalidInputError
 from peermean.files.costs.label_columns import SAMPLE_ROW_COUNT
+from peermean.files.costs.problems import create_meaning_answer, create_problem_error, list_conversion_answers
 from peermean.files.costs.vocabulary import FLAT_UNIT, QUANTITY_PATTERNS, SCALE_WORD
 from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
@@ -53,10 +53,18 @@ def has_quantity_column(table: Table, unit: str) -> bool:
     ) and not names.isdisjoint([f"{unit}s", f"{unit}es"])
 
 
-def describe_conversions(column: str) -> str:
+def get_declared_sign(meanings: ValueMeanings, column: str) -> str:
+    """Return `add ` or `subtract ` if the meaning of the cost `column` states its sign, but not its unit."""
+    meaning = meanings.find_meaning(column, column)
+    return f"{meaning.action} " if meaning and meaning.action in ("add", "subtract") else ""
+
+
+def describe_conversions(column: str, sign: str = "") -> str:
+    key, whole_entry = f"{column}={sign}", f"{column}={sign}{'times 1' if sign else 'count'}"
     return (
-        f"set value_meaning to {f'{column}=per COLUMN'!r} for a rate, {f'{column}=per 100 COLUMN'!r} for a "
-        f"percentage, {f'{column}=times NUMBER'!r} for a scale, or {f'{column}=count'!r} for whole amounts"
+        f"set value_meaning to {f'{key}per COLUMN'!r} for a rate or a fraction such as 0.2, "
+        f"{f'{key}per 100 COLUMN'!r} for a percentage such as 20, {f'{key}times NUMBER'!r} for a scale, or "
+        f"{whole_entry!r} for whole amounts"
     )
 
 
@@ -70,10 +78,12 @@ class CaptionChecker:
         self._meanings = meanings = ValueMeanings(options.value_meanings)
         self._currency, self._currency_source = currency, "the session's currency is"
         self._cost_indexes = cost_indexes
+        names = {index: table.get_name(index) for index in cost_indexes}
+        self._signs = {name: get_declared_sign(meanings, name) for name in names.values()}
         self._undeclared_names = {
             index: name
-            for index in cost_indexes
-            if not meanings.find_meaning(name := table.names[index], name)
+            for index, name in names.items()
+            if not meanings.find_meaning(name, name) or self._signs[name] == "subtract "
         }
         self._checks_units = options.unit_rates != "keep" and not options.distance_column
         self._checks_load_counts = not options.has_loads
@@ -161,10 +171,13 @@ class CaptionChecker:
     def _reject_unit(self, location: str, text: str, indexes: Sequence[int]) -> None:
         names = [self._undeclared_names[index] for index in indexes if index in self._undeclared_names]
         if names and not self._is_dismissed(text):
-            raise InvalidInputError(
+            raise create_problem_error(
                 f"{location}: {text[:MAX_QUOTED_LENGTH]!r} may state the unit of column {names[0]!r}; "
-                f"{describe_conversions(names[0])}, or set unit_rates to keep if the session asks for "
-                "such rates"
+                f"{describe_conversions(names[0], self._signs.get(names[0], ''))}, or set unit_rates to keep "
+                "if the session asks for "
+                "such rates",
+                list_conversion_answers(names[0], self._signs.get(names[0], "")),
+                names[0],
             )
 
     def _check_currency(self, location: str, text: str, codes: set[str]) -> None:
@@ -174,8 +187,9 @@ class CaptionChecker:
             self._currency, self._currency_source = min(codes), f"{location} states"
         if other_codes := codes - {self._currency}:
             entry = f"{CAPTION_COLUMN}:{text[:MAX_QUOTED_LENGTH]}=count"
-            raise InvalidInputError(
+            raise create_problem_error(
                 f"{location} states the currency {min(other_codes)}, but {self._currency_source} "
                 f"{self._currency}; convert all costs to it and correct that text, or set value_meaning to "
-                f"{entry!r} if it does not describe them"
+                f"{entry!r} if it does not describe them",
+                [create_meaning_answer("The text does not describe the costs", entry)],
             )

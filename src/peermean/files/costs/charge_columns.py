@@ -11,6 +11,12 @@ from peermean.files.costs.captions import has_quantity_column
 from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.label_columns import CACHE_SIZE, LabelColumns, split_column_name
 from peermean.files.costs.load_numbers import INVOICE_COLUMN, LOAD_COLUMN, ReferenceColumn
+from peermean.files.costs.problems import (
+    create_meaning_answer,
+    create_problem_error,
+    list_conversion_answers,
+    list_rate_answers,
+)
 from peermean.files.costs.vocabulary import DEDUCTION_WORD, FLAT_UNIT, QUANTITY_PATTERNS, UNIT_PATTERNS
 from peermean.files.meanings import Meaning, ValueMeanings
 from peermean.files.options import ReadOptions
@@ -21,9 +27,15 @@ from peermean.files.readers.cells import (
     get_format_suffix,
     has_strikethrough,
     normalize_column_name,
+    quote_cell,
     quote_cells,
 )
-from peermean.files.readers.numbers import NumberFormatError, NumberParser, parse_possible_values
+from peermean.files.readers.numbers import (
+    NumberFormatError,
+    NumberParser,
+    is_placeholder,
+    parse_possible_values,
+)
 
 _DISTANCE_WORDS = {
     "rate_per_mile": re.compile(r"\b(?:miles?|mileage|mi)\b"),
@@ -53,6 +65,10 @@ def is_unit_rate(unit: str | None) -> bool:
     return unit is not None and unit.startswith("rate_per_")
 
 
+def names_unit_rate(column_name: str) -> bool:
+    return is_unit_rate(_find_unit(column_name))
+
+
 class ChargeColumns:
     def __init__(self, source: CostTable, options: ReadOptions, currency: str | None) -> None:
         self._table = table = source.table
@@ -74,6 +90,7 @@ class ChargeColumns:
             unclassified = [index for index in self._indexes if self._labels.get_role(index) == "other"]
             self._references = ReferenceColumn(table, self._indexes, unclassified)
         self.number_index = self._references.index if self._references else self.load_index
+        self._find_column = cache(table.header.find_column)
         self._has_integers = cache(self._scan_for_integers)
         self._get_marks = lru_cache(CACHE_SIZE)(self._create_marks)
         self._get_summary = lru_cache(CACHE_SIZE)(self._summarize_labels)
@@ -84,11 +101,23 @@ class ChargeColumns:
         self._conversions = {
             position: meaning
             for position, index in enumerate(source.cost_indexes)
-            if (meaning := self._meanings.find_meaning(table.names[index], table.names[index]))
+            if (meaning := self._meanings.find_meaning(table.get_name(index), table.get_name(index)))
             and meaning.action == "per"
-            and (len(names) > 1 or meaning.is_total or not meaning.quantity_column)
+            and (len(names) > 1 or meaning.is_total or not meaning.quantity_column or not table.names[index])
         }
         """The meanings that apply to a cost column whatever unit a row states."""
+        self._cost_indexes = source.cost_indexes
+        self._minimum_index = table.get_index(options.minimum_column) if options.minimum_column else None
+        self.percentage_indexes = {
+            source.cost_indexes[position]
+            for position, meaning in self._conversions.items()
+            if meaning.quantity_column and meaning.factor == Decimal("0.01")
+        }
+        self._deductions = self._find_deductions(source.cost_indexes, names)
+        for position, name in enumerate(names) if self._conversions and len(names) > 1 else ():
+            if position not in self._conversions and (meaning := self._find_named_rate(name, options)):
+                self._conversions[position] = meaning
+        self.converts_first_column = 0 in self._conversions
         names = ["" if position in self._conversions else name for position, name in enumerate(names)]
         self._volume_column = normalize_column_name(options.volume_column)
         self._header_label, *added_labels = (
@@ -98,20 +127,20 @@ class ChargeColumns:
         self._get_strikethrough_label = cache(self._create_strikethrough_label)
         self._row_indexes = [source.cost_indexes[0], *source.lane_indexes, *self._indexes]
         self._row_indexes += source.value_indexes[len(names) :]
-        self._deductions = self._find_deductions(source.cost_indexes, names)
         units = list(map(_find_unit, names))
         if len(names) > 1:
-            _check_added_columns(names, options)
+            _check_added_columns(names, list(map(table.get_name, source.cost_indexes)), options)
         if (rate := next(filter(None, added_labels), None)) and options.unit_rates != "keep":
-            raise InvalidInputError(
+            raise create_problem_error(
                 f"column {rate.column!r} is named as a rate, and the file has its quantity, so it cannot be "
                 f"added; set value_meaning to {f'{rate.column}=per COLUMN'!r}, give amounts in all cost "
-                "columns, or set unit_rates to keep if they are"
+                "columns, or set unit_rates to keep if they are",
+                list_conversion_answers(rate.column),
+                rate.column,
             )
         if options.distance_column and any(map(_find_stated_unit, names)):
             units.append("unknown")
         self._column_unit = next(filter(None, units), None)
-        self._cost_indexes = source.cost_indexes
         self._has_several_costs = len(names) > 1
         self._distance_indexes: dict[str | None, int | None] = {}
         if options.distance_column:
@@ -154,16 +183,24 @@ class ChargeColumns:
 
         Raise InvalidInputError for an ambiguous deduction, and NumberFormatError for a missing quantity.
         """
-        for position, meaning in self._conversions.items():
+        for position, meaning in sorted(self._conversions.items()):
             if amounts[position]:
                 if not (multiplier := self._read_multiplier(meaning, cells, parser)):
                     raise NumberFormatError(f"needs a positive {meaning.quantity_column!r} for value_meaning")
+                if position and self._find_column(meaning.quantity_column) == self._cost_indexes[:1]:
+                    # A percentage applies to the charge, and not to the rate that gives it.
+                    multiplier = max(amounts[0], self.parse_minimum(cells, parser) or 0) * meaning.factor
                 amounts[position] *= multiplier
         for position, name, is_declared in self._deductions:
             if amounts[position] > 0 and not is_declared:
-                raise InvalidInputError(
+                conversion = self._conversions.get(position)
+                suffix = f" {conversion.text}" if conversion else ""
+                entries = {sign: f"{name}={sign}{suffix}" for sign in ("subtract", "add")}
+                raise create_problem_error(
                     f"column {name!r} has positive amounts, but is named as a deduction; set value_meaning "
-                    f"to {f'{name}=subtract'!r} or {f'{name}=add'!r}"
+                    f"to {entries['subtract']!r} or {entries['add']!r}",
+                    [create_meaning_answer(f"{sign.title()} them", entry) for sign, entry in entries.items()],
+                    name,
                 )
             amounts[position] = -abs(amounts[position])
         return bool(self._conversions)
@@ -172,11 +209,31 @@ class ChargeColumns:
         """Return each subtracted cost column's position and name, and whether the member has declared it."""
         deductions = []
         for position, index in enumerate(indexes[1:], 1):
-            name = self._table.names[index]
+            name = self._table.get_name(index)
             meaning = self._meanings.find_meaning(name, name)
-            if meaning.action == "subtract" if meaning else DEDUCTION_WORD.search(split_names[position]):
-                deductions.append((position, name, bool(meaning)))
+            sign = meaning and (meaning.sign if meaning.action == "per" else meaning.action)
+            if sign == "subtract" if sign else DEDUCTION_WORD.search(split_names[position]):
+                deductions.append((position, name, bool(sign)))
         return deductions
+
+    def _find_named_rate(self, name: str, options: ReadOptions) -> Meaning | None:
+        """Return the conversion of a cost column whose `name` states a rate for a distance of the file."""
+        unit = _find_unit(name)
+        if unit not in _DISTANCE_WORDS or options.unit_rates == "keep":
+            return None
+        column = options.distance_column
+        index = self._table.get_index(column) if column else self._find_distance_column(unit)
+        other_words = [pattern for other, pattern in _DISTANCE_WORDS.items() if other != unit]
+        if index is None or any(pattern.search(self._table.names[index]) for pattern in other_words):
+            return None
+        return Meaning("per", self._table.header.get_reference(index))
+
+    def parse_minimum(self, cells: Sequence[Cell], parser: NumberParser) -> Decimal | None:
+        cell = "" if self._minimum_index is None else cells[self._minimum_index]
+        try:
+            return None if cell == "" or is_placeholder(cell) else parser.parse_cell(cell)
+        except NumberFormatError as error:
+            raise NumberFormatError(f"has the minimum {quote_cell(cell)}, which {error}") from None
 
     def _create_strikethrough_label(self, index: int) -> Label:
         """A worksheet that is edited by hand may mark a cancelled load only by that font."""
@@ -266,10 +323,10 @@ class ChargeColumns:
     ) -> Decimal | None:
         if not meaning.quantity_column:
             return meaning.factor
-        indexes = self._table.header.find_column(meaning.quantity_column)
+        indexes = self._find_column(meaning.quantity_column)
         if len(indexes) != 1:
             raise InvalidInputError(f"value_meaning needs exactly one column {meaning.quantity_column!r}")
-        quantity = _parse_quantity(cells[indexes[0]], parser)
+        quantity = self._parse_grouped_quantity(cells, indexes[0], parser)
         return quantity and (1 / quantity if meaning.is_total else quantity * meaning.factor)
 
     def _parse_distance(
@@ -288,6 +345,11 @@ class ChargeColumns:
                 has_unit_cell = any(pattern.fullmatch(text) for text in texts)
                 if has_unit_cell or pattern.search(self._table.names[index]):
                     return None
+        return self._parse_grouped_quantity(cells, index, parser)
+
+    def _parse_grouped_quantity(
+        self, cells: Sequence[Cell], index: int, parser: NumberParser
+    ) -> Decimal | None:
         quantity = _parse_quantity(cells[index], parser)
         if quantity or not _GROUPED_INTEGER.fullmatch(text := str(cells[index])):
             return quantity
@@ -341,16 +403,28 @@ def _parse_quantity(cell: Cell, parser: NumberParser) -> Decimal | None:
         return None
 
 
-def _check_added_columns(names: list[str], options: ReadOptions) -> None:
-    """Raise InvalidInputError unless the cost columns `names` all state the same unit, or none."""
-    problem = f"columns {quote_cells(names)} have different units, so they cannot be added up"
+def _check_added_columns(names: list[str], columns: list[str], options: ReadOptions) -> None:
+    """Raise InvalidInputError unless the cost `columns` all state the same unit, or none.
+
+    `names` has their split names, and an empty one for a column that is converted to amounts.
+    """
+    stating_columns = (
+        column
+        for column, name in zip(columns, names, strict=True)
+        if _find_stated_unit(name) or _PERCENTAGE_COLUMN.search(name)
+    )
+    column = next(stating_columns, columns[0])
+    problem = (
+        f"columns {quote_cells(columns)} have different units, so they cannot be added up; set value_meaning "
+        f"to {f'{column}=per COLUMN'!r} for a rate or a fraction such as 0.2, or to "
+        f"{f'{column}=per 100 COLUMN'!r} for a percentage such as 20"
+    )
     rate_units = {unit if is_unit_rate(unit) else None for unit in map(_find_unit, names)}
     if len(rate_units) > 1 or any(map(_PERCENTAGE_COLUMN.search, names)):
-        raise InvalidInputError(problem)
+        raise create_problem_error(problem, list_rate_answers(column), column)
     if options.unit_rates != "keep" and len(set(map(_find_stated_unit, names))) > 1:
-        raise InvalidInputError(
-            f"{problem}; give amounts in all of them, or set unit_rates to keep if they are"
-        )
+        problem += ". Or give amounts in all of them, or set unit_rates to keep if they are"
+        raise create_problem_error(problem, list_rate_answers(column), column)
 
 
 def _find_stated_unit(name: str) -> str | None:

@@ -52,9 +52,12 @@ def combine_charges(
     for index, record, problem in problems:
         findings.reject_records([record], spec.lane_names[index], problem)
         lanes.pop(index, None)
-    request_meanings(
-        find_possible_statuses(lanes, options.has_loads), "may be a status, type or unit", findings
+    statuses, problem = (
+        list(find_possible_statuses(lanes, options.has_loads)),
+        "may be a status, type or unit",
     )
+    request_meanings((item for item in statuses if item[0].role == "other"), problem, findings, is_doubt=True)
+    request_meanings((item for item in statuses if item[0].role != "other"), problem, findings)
     if not problems and options.outliers != "keep":
         problem = "may mark a surcharge, since such rows have under half of their lane's cost"
         request_meanings(find_minor_labels(lanes), problem, findings)

@@ -3,6 +3,9 @@
 import re
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import dropwhile
+from operator import not_
+from zlib import crc32
 
 from peermean.errors import InvalidInputError
 from peermean.files.costs.filters import list_filter_columns
@@ -16,11 +19,11 @@ from peermean.files.readers.tables import Table, find_tables
 from peermean.statistics.spec import SessionSpec
 
 PRICE_COLUMN = "price"
+END_WORDS = ("orig(?:in)?|from|pickup|pu|shipper", "dest(?:ination)?|to|delivery|del|drop|consignee")
+"""Those in the names of the origin's and the destination's columns."""
 _COUNTRY_COLUMNS = [
-    re.compile(rf"(?:ship ?)?(?:{words}) ?(?:country|ctry)(?: ?code)?")
-    for words in ("orig(?:in)?|from|pickup|pu|shipper", "dest(?:ination)?|to|delivery|del|drop|consignee")
+    re.compile(rf"(?:ship ?)?(?:{words}) ?(?:country|ctry)(?: ?code)?") for words in END_WORDS
 ]
-"""Those of the origin and the destination."""
 _MEXICO = re.compile("mx|mex|m[eé]xico", re.I)
 
 
@@ -74,13 +77,25 @@ class CostFile:
         return self.tables[0].table.names
 
 
+def compute_layout_code(names: Sequence[str]) -> str:
+    """Return the value of `confirm_layout` for a header. Empty names after the last one do not count."""
+    return f"{crc32(ascii(list(dropwhile(not_, reversed(names))) or len(names)).encode()):08x}"
+
+
 def open_cost_file(data: bytes, spec: SessionSpec, options: ReadOptions) -> CostFile:
     """Raise TableNotFoundError if the file has neither the columns that `options` name nor a matrix."""
     value_columns = [*options.cost_columns, *_list_quantity_columns(spec, options)]
-    charge_columns = [column for column in (options.distance_column, options.load_column) if column]
+    named_columns = (
+        options.distance_column,
+        options.load_column,
+        options.minimum_column,
+        options.version_column,
+    )
+    charge_columns = [column for column in named_columns if column]
     if (charge_columns or options.value_meaning) and spec.needs_curves:
         raise InvalidInputError(
-            "value_meaning, distance_column and load_column do not apply to a session with curves"
+            "value_meaning, distance_column, minimum_column and load_column do not apply to a session with "
+            "curves"
         )
     other_columns = [*charge_columns, *list_filter_columns(options)]
     layouts = {

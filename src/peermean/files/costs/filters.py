@@ -8,17 +8,13 @@ from peermean.errors import InvalidInputError
 from peermean.files.costs.findings import Findings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Cell, normalize_text
-from peermean.files.readers.dates import DateParser
+from peermean.files.readers.dates import LOAD_YEARS, DateParser
 from peermean.files.readers.tables import Table
 from peermean.statistics.periods import parse_period
 
 
 def list_filter_columns(options: ReadOptions) -> list[str]:
     return [column for column, _ in options.filters] + ([options.date_column] if options.date_column else [])
-
-
-_LOAD_YEARS = range(1971, 2079)
-"""A database's default for a missing date, such as 1900-01-01, 1970-01-01 or 9999-12-31, is outside."""
 
 
 class RowFilter:
@@ -59,6 +55,10 @@ class RowFilter:
     def matches_cell(self, index: int, text: str) -> bool:
         return normalize_text(text) in self._values[index]
 
+    def find_mismatch(self, texts: Sequence[str]) -> int:
+        """Return the first column by which `matches_values` excludes the row."""
+        return next(index for index in self._values if not self.matches_cell(index, texts[index]))
+
     def matches_date(self, cells: Sequence[Cell], has_cost: bool = False) -> bool:
         """Raise DateFormatError if the row's date cannot be read.
 
@@ -68,7 +68,7 @@ class RowFilter:
             return True
         row_date = self._date_parser.parse_cell(cells[self.date_index])
         is_match = self._date_range[0] <= row_date <= self._date_range[1]
-        if is_match or (has_cost and row_date.year in _LOAD_YEARS):
+        if is_match or (has_cost and row_date.year in LOAD_YEARS):
             self.date_counts[row_date] += 1
         return is_match
 

@@ -5,9 +5,10 @@ from collections import Counter
 from collections.abc import Sequence
 from datetime import date
 from decimal import Decimal
-from typing import Any
+from typing import Any, NamedTuple
 
 from peermean.errors import InvalidInputError
+from peermean.files.costs.problems import Answer, Problem, ProblemError
 from peermean.files.previews import MAX_LISTED_ROWS, Outlier, ReadReport, SkippedRow
 from peermean.files.readers.cells import MAX_QUOTED_LENGTH, Cell, Record, describe_rows
 
@@ -15,10 +16,27 @@ MAX_REPORTED_ERRORS = 20
 MAX_ERROR_COUNT = 10_000
 
 
-class Findings:
-    """`counts` holds the counters of ReadReport, by field name. `sheet` is the one being read, of several."""
+class RemovedRow(NamedTuple):
+    """A row with an amount that is left out. `possible_total` is that amount if it may repeat its load's."""
 
-    def __init__(self) -> None:
+    row: str
+    cause: str
+    possible_total: Decimal | None = None
+    answers: Sequence[Answer] = ()
+
+
+class Findings:
+    """`counts` holds the counters of ReadReport, by field name. `sheet` is the one being read, of several.
+
+    `unconfirmed_code` is the value of `confirm_layout` that the file needs, or None if the options have it.
+    """
+
+    def __init__(self, unconfirmed_code: str | None = None) -> None:
+        self._unconfirmed_code = unconfirmed_code
+        self.dismissed_doubts: list[Problem] = []
+        self.filtered_rows: list[SkippedRow] = []
+        self.removed_rows: dict[tuple[int | None, str], RemovedRow] = {}
+        """By catalog index (None if empty) and load number."""
         self.counts: Counter[str] = Counter()
         self.date_counts: Counter[date] = Counter()
         self.row_keys = array("I")
@@ -28,27 +46,52 @@ class Findings:
         self.rows_outside_dates: dict[tuple[int | None, str], dict[Decimal | None, str]] = {}
         """By catalog index (None if empty) and load number: the first row outside the dates for each amount
         with a total's label, and under None the first with any other amount."""
-        self._errors: list[str] = []
+        self._errors: list[Problem] = []
         self._skipped_rows: list[SkippedRow] = []
         self._outliers: list[Outlier] = []
 
-    def add_error(self, message: str) -> None:
+    def add_error(self, message: str, answers: Sequence[Answer] = (), column: str | None = None) -> None:
         """Record an error, so that the owner can correct all together. Raise them at MAX_ERROR_COUNT."""
-        self._errors.append(f"sheet {self.sheet!r}, {message}" if self.sheet else message)
+        self._errors.append(
+            Problem(f"sheet {self.sheet!r}, {message}" if self.sheet else message, answers, column)
+        )
         if len(self._errors) >= MAX_ERROR_COUNT:
             self.raise_errors()
 
-    def reject_records(self, records: Sequence[Record], lane: str, problem: str) -> None:
-        self.add_error(f"{describe_rows(records)}, lane {lane!r}: {problem}")
+    def add_doubt(self, message: str, answers: Sequence[Answer], column: str) -> None:
+        """Record an error about a column of which nothing is known, unless the layout is confirmed."""
+        if self._unconfirmed_code is None:
+            self.dismissed_doubts.append(Problem(message, answers, column))
+        else:
+            hint = f"If no unread column affects costs, set confirm_layout to {self._unconfirmed_code}"
+            self.add_error(f"{message}. {hint}", answers, column)
+
+    def add_removed_row(self, lane_index: int | None, load_id: str, row: RemovedRow) -> None:
+        """Of several rows of one load, one that cannot repeat the load's total is kept."""
+        if self.removed_rows.setdefault((lane_index, load_id), row).possible_total != row.possible_total:
+            self.removed_rows[lane_index, load_id] = row._replace(possible_total=None)
+
+    def reject_records(
+        self, records: Sequence[Record], lane: str, problem: str, answers: Sequence[Answer] = ()
+    ) -> None:
+        self.add_error(f"{describe_rows(records)}, lane {lane!r}: {problem}", answers)
 
     def raise_errors(self) -> None:
         if not self._errors:
             return
-        lines = self._errors[:MAX_REPORTED_ERRORS]
+        lines = [problem.text for problem in self._errors[:MAX_REPORTED_ERRORS]]
         if len(self._errors) > len(lines):
             qualifier = "at least " if len(self._errors) >= MAX_ERROR_COUNT else ""
             lines.append(f"and {qualifier}{len(self._errors) - len(lines):,} more errors")
-        raise InvalidInputError("\n".join(lines))
+        error = ProblemError("\n".join(lines))
+        error.problems = self._errors
+        raise error
+
+    def filter_row(self, row_number: int, texts: Sequence[str], reason: str) -> None:
+        self.counts["filtered_row_count"] += 1
+        if len(self.filtered_rows) < MAX_LISTED_ROWS:
+            text = ", ".join(filter(None, texts))[:MAX_QUOTED_LENGTH]
+            self.filtered_rows.append(SkippedRow(row_number, text, reason, self.sheet))
 
     def skip_row(self, row_number: int, cells: Sequence[Cell], reason: str, sheet: str | None = None) -> None:
         self.counts["skipped_row_count"] += 1

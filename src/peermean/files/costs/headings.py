@@ -12,6 +12,7 @@ from functools import cache
 
 from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.findings import Findings
+from peermean.files.costs.problems import create_meaning_answer
 from peermean.files.costs.totals import Run, is_sum
 from peermean.files.costs.vocabulary import VOID_WORD, classify_column, classify_value
 from peermean.files.meanings import ValueMeanings
@@ -122,7 +123,8 @@ class Headings:
             if not (self._meanings.find_meaning(_COLUMN, text) or self._meanings.covers_column(_COLUMN)):
                 findings.add_error(
                     f"the text {text!r} may mean that some rows are no loads; remove or skip those, and set "
-                    f"value_meaning to {f'{_COLUMN}:{text}=count'!r}"
+                    f"value_meaning to {f'{_COLUMN}:{text}=count'!r}",
+                    [create_meaning_answer("All rows that are read are loads", f"{_COLUMN}:{text}=count")],
                 )
 
     def add_group_row(self, row_number: int, cells: Sequence[Cell]) -> None:

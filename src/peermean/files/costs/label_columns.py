@@ -19,7 +19,7 @@ from peermean.files.costs.vocabulary import (
 )
 from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
-from peermean.files.readers.cells import Label, normalize_column_name
+from peermean.files.readers.cells import Cell, Label, normalize_column_name
 from peermean.files.readers.currencies import find_stated_currencies
 from peermean.files.readers.numbers import is_number, is_placeholder
 from peermean.files.readers.tables import Table
@@ -29,6 +29,7 @@ _MAX_LABEL_LENGTH = 80
 SAMPLE_ROW_COUNT = 200
 _NUMBER_OR_CODE = re.compile(r"[-+($€£ ]*\d|\S*\d{3}\S*$")
 _WORD_BOUNDARY = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=Per[A-Z])")
+_TIME_OF_DAY = re.compile(r"(?<![0-9])[0-2]?[0-9]:[0-5][0-9]")
 _TOTAL_COLUMN = re.compile("total|amount|betrag", re.I)
 _WEIGHT_UNIT = re.compile("(?:lb|kg|pound)s?")
 
@@ -68,7 +69,7 @@ class LabelColumns:
             for index, name in enumerate(table.names)
             if meanings.has_column(name) or index == load_index
         }
-        roles |= {index: self.get_role(index) for index in indexes}
+        roles |= {index: self._select_role(index) for index in indexes}
         self._readers = [
             (index, lru_cache(CACHE_SIZE)(partial(self._create_label, index, role)))
             for index, role in sorted(roles.items())
@@ -82,6 +83,18 @@ class LabelColumns:
     def get_role(self, index: int) -> str:
         role = classify_column(self._table.names[index])
         return classify_column(self._split_names[index]) if role == "other" else role
+
+    def _select_role(self, index: int) -> str:
+        """A word among times of day, such as `TBD`, is a remark in place of a missing time."""
+        role = self.get_role(index)
+        if role != "other":
+            return role
+        texts = [text for row in self._sample if index < len(row) and (text := str(row[index]).strip())]
+        return "remark" if 2 * sum(map(bool, map(_TIME_OF_DAY.search, texts))) > len(texts) else role
+
+    @cached_property
+    def _sample(self) -> list[Sequence[Cell]]:
+        return [row for _, row in islice(self._table.read_rows(), SAMPLE_ROW_COUNT)]
 
     def read_labels(self, texts: Sequence[str]) -> list[Label]:
         """Take the rows in file order, because an export may have a load's status only on its first."""
@@ -98,8 +111,7 @@ class LabelColumns:
 
     def _scan_for_valid_status(self, index: int) -> bool:
         """Whether the column also marks loads that count. If it marks only the others, empty means valid."""
-        rows = islice(self._table.read_rows(), SAMPLE_ROW_COUNT)
-        texts = {str(row[index]).strip() for _, row in rows if index < len(row)} - {""}
+        texts = {str(row[index]).strip() for row in self._sample if index < len(row)} - {""}
         labels = filter(None, (self._create_label(index, "status", text) for text in texts))
         return any(label.kind in ("valid", "count") for label in labels)
 
@@ -158,10 +170,9 @@ class LabelColumns:
     @cached_property
     def _nonbinary_indexes(self) -> set[int]:
         """The columns that have a value other than 0 and 1 in the first rows, and so are no flags."""
-        rows = islice(self._table.read_rows(), SAMPLE_ROW_COUNT)
         return {
             index
-            for _, row in rows
+            for row in self._sample
             for index, cell in enumerate(row)
             if str(cell).strip() not in ("", "0", "1")
         }

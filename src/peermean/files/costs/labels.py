@@ -6,9 +6,18 @@ of such a column needs a known or declared meaning. journal/value-meanings.md ha
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
+from itertools import islice
 from statistics import median_high
 
 from peermean.files.costs.findings import Findings
+from peermean.files.costs.problems import (
+    Answer,
+    create_dismissal,
+    create_meaning_answer,
+    list_conversion_answers,
+    list_rate_answers,
+    list_row_answers,
+)
 from peermean.files.costs.vocabulary import DESCRIPTION_COLUMN
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import ChargeMarks, Label, Record, describe_rows, quote_cells
@@ -71,7 +80,9 @@ def apply_labels(
             f"column {name!r} is named as a rate, and the file has its quantity; set value_meaning to "
             f"{f'{name}=per COLUMN'!r} or {f'{name}=per 100 COLUMN'!r} to multiply them, or to "
             f"{f'{name}=count'!r} if it has whole amounts, or set unit_rates to keep if the session asks "
-            "for such rates"
+            "for such rates",
+            list_conversion_answers(name),
+            name,
         )
         findings.raise_errors()
     request_meanings(questions, "may change whether or how the amount counts", findings)
@@ -87,22 +98,47 @@ def list_unknown_labels(record: Record) -> list[Label]:
 
 
 def request_meanings(
-    questions: Iterable[tuple[Label, Record]], problem: str, findings: Findings, alternative: str = ""
+    questions: Iterable[tuple[Label, Record]],
+    problem: str,
+    findings: Findings,
+    alternative: str = "",
+    is_doubt: bool = False,
 ) -> None:
-    """Raise InvalidInputError with one line for each column in `questions`, unless it is empty."""
+    """Raise InvalidInputError with one line for each column in `questions`, unless it is empty.
+
+    With `is_doubt`, a confirmed layout dismisses the questions.
+    """
     columns: dict[str, dict[str, Record]] = defaultdict(dict)
     for label, record in questions:
         columns[label.column].setdefault(label.text, record)
     for column, records in columns.items():
         values = list(records)
-        findings.add_error(
+        (findings.add_doubt if is_doubt else findings.add_error)(
             f"{describe_rows(list(records.values()))}: {quote_cells(values[:_MAX_CATEGORY_COUNT])} in column "
             f"{column!r} {problem}; set value_meaning for each value, as in "
             f"{f'{column}:{values[0][:80]}=MEANING'!r}, to count, add (to its load), subtract, skip, flat or "
-            f"'per COLUMN', or to {f'{column}:*=count'!r} if the column does not affect costs{alternative}"
+            f"'per COLUMN', or to {f'{column}:*=count'!r} if the column does not affect costs{alternative}",
+            _list_meaning_answers(column, records),
+            column,
         )
     if columns:
         findings.raise_errors()
+
+
+def _list_meaning_answers(column: str, records: dict[str, Record]) -> list[Answer]:
+    """Each answer is for one of the first values in `records`. The others are asked for afterwards."""
+    answers, can_dismiss = [], True
+    for value, record in islice(records.items(), _MAX_STATUS_COUNT):
+        answers += list_row_answers(column, value)
+        key, label = f"{column}:{value}", next(item for item in record.marks.labels if item.column == column)
+        can_dismiss &= label.kind in (None, "unknown", "flag", "possible_void")
+        if label.role in ("unit", "possible_unit"):
+            answers.append(create_meaning_answer(f"{value!r} marks a whole amount", f"{key}=flat"))
+            answers += [item._replace(label=f"{value!r}: {item.label}") for item in list_rate_answers(key)]
+        elif record.load_id and label.role != "status" and label.kind != "flag":
+            answers.append(create_meaning_answer(f"Add {value!r} to its load", f"{key}=add"))
+            answers.append(create_meaning_answer(f"Subtract {value!r} from its load", f"{key}=subtract"))
+    return answers + [create_dismissal(column)] * can_dismiss
 
 
 def find_possible_statuses(lanes: dict[int, list[Record]], has_loads: bool) -> Iterator[tuple[Label, Record]]:
@@ -130,6 +166,8 @@ def find_possible_statuses(lanes: dict[int, list[Record]], has_loads: bool) -> I
         example_count += len(examples)
         varying_columns.update(column for (column, _), count in counts.items() if count < len(examples))
     varying_columns.update(column for (column, _), count in flag_counts.items() if count < example_count)
+    for column in _find_descriptive_flags(lanes, columns):
+        del columns[column]
     for column, items in columns.items():
         is_descriptive = DESCRIPTION_COLUMN.fullmatch(column) or any(
             label.kind == "neutral" for label, _ in items.values()
@@ -141,6 +179,23 @@ def find_possible_statuses(lanes: dict[int, list[Record]], has_loads: bool) -> I
                 is_word = label.role == "heading" or not any(map(str.isdigit, label.text))
                 if label.kind == "flag" or (label.kind is None and is_word):
                     yield label, record
+
+
+def _find_descriptive_flags(
+    lanes: dict[int, list[Record]], columns: dict[str, dict[str, tuple[Label, Record]]]
+) -> list[str]:
+    """Return the columns of `True` and `False` that classify loads, if there are several, as in a database.
+
+    Loads that do not count are exceptions, so a value on under a quarter of the rows still needs a meaning.
+    """
+    names = [name for name, items in columns.items() if set(map(str.lower, items)) == {"true", "false"}]
+    records = [record for records in lanes.values() for record in records] if len(names) > 1 else []
+    counts = Counter((label.column, label.text) for record in records for label in record.marks.labels)
+    return [
+        name
+        for name in names
+        if records and all(4 * counts[name, text] >= len(records) for text in columns[name])
+    ]
 
 
 def find_minor_labels(lanes: dict[int, list[Record]]) -> Iterator[tuple[Label, Record]]:

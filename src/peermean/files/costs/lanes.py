@@ -34,6 +34,8 @@ class LaneMatcher:
         self._spec = spec
         self._part_counts = part_counts
         self._separator = separator
+        own_separator = "" if separator == "-" else f"|{re.escape(separator)}" * bool(separator)
+        self._end_separator = re.compile(rf" *\| *|(?i: to ){own_separator}")
 
     def join_name(self, texts: Sequence[str]) -> str:
         return self._separator.join(self._join_ends(texts))
@@ -42,6 +44,9 @@ class LaneMatcher:
         """Return the catalog index of the lane in the cells `texts`, whose ends may also be locations."""
         ends = self._join_ends(texts)
         index = self._find_named_lane(self._separator.join(ends))
+        if index is None and len(texts) == 1 and len(parts := self._end_separator.split(texts[0])) == 2:
+            ends = parts
+            index = self._find_named_lane("-".join(ends))
         if index is None and self._spec.markets and (markets := self._locations.find_markets(ends)):
             names = (separator.join(markets) for separator in (self._separator, " to "))
             indexes = set(map(self._find_named_lane, names)) - {None}
@@ -96,6 +101,11 @@ class LaneMatcher:
             indexes.update(index for prefix in prefixes for index in self._prefixes[prefix])
         return indexes
 
+    def is_end(self, text: str) -> bool:
+        """Whether `text` is a market's location, or starts or ends the name of a catalog lane."""
+        words = _split_words(text[:500], self._separator)
+        return words in self._prefixes or words in self._suffixes or bool(self._locations.find_market(text))
+
     def is_name_part(self, cell: Cell, lane_index: int) -> bool:
         words = _split_words(self._spec.lane_names[lane_index], self._separator)
         texts = filter(None, (self._locations.find_market(str(cell)),))
@@ -115,6 +125,11 @@ class LaneMatcher:
                 prefixes.setdefault(words[:length], [])
             prefixes.setdefault(words, []).append(index)
         return prefixes
+
+    @cached_property
+    def _suffixes(self) -> set[tuple[str, ...]]:
+        names = (words for words, indexes in self._prefixes.items() if indexes)
+        return {words[start:] for words in names for start in range(1, len(words))}
 
     @cached_property
     def _normalized_indexes(self) -> dict[str, int | None]:

@@ -13,6 +13,7 @@ from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.findings import Findings
 from peermean.files.costs.label_columns import CACHE_SIZE, SAMPLE_ROW_COUNT, split_column_name
 from peermean.files.costs.matrices import COST_WORD, OTHER_QUANTITY
+from peermean.files.costs.problems import Answer, create_dismissal, list_row_answers
 from peermean.files.costs.vocabulary import QUANTITY_UNIT, VOID_WORD
 from peermean.files.meanings import NUMBER_AFTER_PREFIX, ValueMeanings
 from peermean.files.options import ReadOptions
@@ -188,7 +189,8 @@ class NumberSeriesChecker:
                 key = f"{self._names[index]}:{number[:40]}"
                 findings.add_error(
                     f"{source}, and may cancel {describe_rows([record])}; "
-                    f"set value_meaning to {f'{key}=skip'!r} or {f'{key}=count'!r}"
+                    f"set value_meaning to {f'{key}=skip'!r} or {f'{key}=count'!r}",
+                    list_row_answers(self._names[index], number[:40]),
                 )
 
     def _is_undeclared(self, index: int, number: str, record: Record) -> bool:
@@ -216,7 +218,9 @@ class NumberSeriesChecker:
                 findings.add_error(
                     f"{describe_rows([suspects[number]])}: the prefix of {number!r} in column {name!r} may "
                     f"mark a credit or a quote; set value_meaning as in {entry!r} to count, subtract or "
-                    f"skip, or to {f'{name}:*=count'!r} if prefixes do not affect costs"
+                    f"skip, or to {f'{name}:*=count'!r} if prefixes do not affect costs",
+                    [*list_row_answers(name, NUMBER_AFTER_PREFIX.sub("*", number)), create_dismissal(name)],
+                    name,
                 )
 
 
@@ -272,5 +276,10 @@ class LineNumberChecker:
                 findings.add_error(
                     f"rows {first_row}, {second_row}: lines 1 and 2 in column {self._names[index]!r} have "
                     "one amount, which may be the total of one load; set filter_column to that column and "
-                    "filter_value to 1, or set load_amounts to separate if each row is a load"
+                    "filter_value to 1, or set load_amounts to separate if each row is a load",
+                    [
+                        Answer(
+                            "Read only line 1", (("filter_column", self._names[index]), ("filter_value", "1"))
+                        )
+                    ],
                 )

@@ -154,7 +154,8 @@ def _find_load_problem(
     if excluded_row:
         return (
             f"load {load_id[:40]!r} has another amount in row {excluded_row}, outside the date range; set "
-            "date_column to a date that the rows of a load share, or filter_column to exclude such rows"
+            "date_column to a date that the rows of a load share, filter_column to exclude such rows, or "
+            "partial_loads to skip to leave out such loads, or to keep if such rows are no part of their cost"
         )
     if any(record.quantity != records[0].quantity for record in records):
         return "the rows of one load have different volumes"

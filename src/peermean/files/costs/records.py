@@ -17,8 +17,12 @@ from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.currency_columns import CurrencyColumns
 from peermean.files.costs.filters import FilterGapChecker, RowFilter
 from peermean.files.costs.findings import Findings
+from peermean.files.costs.footers import FooterChecker
 from peermean.files.costs.headings import Headings, is_group_name
+from peermean.files.costs.load_dates import LoadDateChecker
 from peermean.files.costs.load_numbers import LineNumberChecker, NumberSeriesChecker
+from peermean.files.costs.load_versions import find_replaced_rows
+from peermean.files.costs.partial_loads import RemovedRowCollector
 from peermean.files.costs.side_tables import SideTableChecker
 from peermean.files.costs.validity import ValidityChecker
 from peermean.files.meanings import ValueMeanings
@@ -40,6 +44,7 @@ from peermean.files.readers.numbers import (
     NumberParser,
     is_number,
     is_placeholder,
+    remove_percent_sign,
 )
 from peermean.statistics.spec import SessionSpec
 
@@ -60,6 +65,7 @@ class RecordReader:
         parser: NumberParser,
         findings: Findings,
         records: dict[int, list[Record]],
+        footers: FooterChecker,
     ) -> None:
         self._table = table = source.table
         self._findings = findings
@@ -90,8 +96,12 @@ class RecordReader:
         self._currencies = CurrencyColumns(table, source.cost_indexes, meanings)
         self.captions = CaptionChecker(table, source.cost_indexes, spec.currency, options)
         self._headings = Headings(source, options, meanings)
-        self._amounts = AmountColumnChecker(source, options, meanings, number_index)
+        self._amounts = AmountColumnChecker(source, spec, options, meanings, number_index)
         self._validity = ValidityChecker(table, options, meanings, spec.period)
+        self._dates = LoadDateChecker(table, number_index, options, meanings, spec.period)
+        self._removed_rows = RemovedRowCollector(source, self._charges, spec, options, findings)
+        self._replaced_rows = find_replaced_rows(source, options)
+        self._footers = footers
         self._other_header_error: str | None = None
         self._filter_gaps = FilterGapChecker(
             table, self.filter, self._charges.load_index if options.load_column else None
@@ -113,13 +123,12 @@ class RecordReader:
                     "or set hidden_cells to keep"
                 )
         self.captions.check_titles()
-        counts = self._findings.counts
         for row_number, cells in self._table.grid.read_rows():
             check_quoting(self._table, row_number, cells, self._lanes)
             texts = [str(cell).strip() for cell in cells]
             if any(texts) and row_number > self._table.header.row_number:
                 self._findings.last_row_number = row_number
-                counts["row_count" if self._read_row(row_number, cells, texts) else "filtered_row_count"] += 1
+                self._findings.counts["row_count"] += self._read_row(row_number, cells, texts)
         for row_number, cells, is_sum in self._headings.list_group_rows():
             if is_sum or row_number in self._grand_total_rows:
                 self._findings.skip_row(row_number, cells, totals.TOTAL_ROW)
@@ -130,6 +139,7 @@ class RecordReader:
             self._headings.report_suspects(self._findings)
             self.series.report_suspects(self._records, self._findings)
             self._validity.report_suspects(self._findings)
+            self._dates.report_suspects(self._findings)
         self._side_tables.report_suspects(self._records)
         self._alignment.report_suspects()
         self._line_numbers.report_suspects(self._findings)
@@ -157,6 +167,7 @@ class RecordReader:
         self._load_id = load_id or self._load_id
         if lane_index is not None:
             self.named_lanes.add(lane_index)
+            self._footers.add_data_row()
             self._headings.add_data_row(texts, cost_cell, lane_index)
             if self._other_header_error:
                 self._findings.add_error(self._other_header_error)
@@ -169,7 +180,8 @@ class RecordReader:
             self._findings.skip_row(row_number, row, reason)
             self._read_caption(row_number, texts, reason == totals.TOTAL_ROW)
             with suppress(DateFormatError):
-                if load_id and self.filter.matches_values(cells) and not self.filter.matches_date(cells):
+                is_checked = load_id and self._options.partial_loads != "keep"
+                if is_checked and self.filter.matches_values(cells) and not self.filter.matches_date(cells):
                     self._add_row_outside_dates(row_number, None, cells, texts)
             return True
         elif is_number(cost_cell) and (not any(lane_texts) or is_group_name(name)):
@@ -182,7 +194,11 @@ class RecordReader:
         elif cost_cell == "":
             self._read_caption(row_number, texts, False)
         else:
+            self._footers.add_data_row()
             self._headings.add_data_row(texts, cost_cell, None)
+        if row_number in self._replaced_rows:
+            self._findings.skip_row(row_number, row, "an earlier version of its load")
+            return True
         if self._table.delimiter is not None and not self._check_alignment(row_number, row):
             return True
         if self._reject_missing_result(row_number, cells, self.filter.column_indexes):
@@ -190,13 +206,21 @@ class RecordReader:
         is_match = self.filter.matches_values(cells)
         if self._options.filter_column and lane_index is not None and not _has_no_amount(cost_cell):
             self._filter_gaps.add_row(row_number, texts, is_match)
+        is_load_row = lane_index is not None or not any(lane_texts)
         if not is_match:
+            index = self.filter.find_mismatch(texts)
+            self._findings.filter_row(row_number, texts, f"{self._table.get_name(index)} is not selected")
+            if is_load_row:
+                self._removed_rows.add_row(row_number, lane_index, texts, "a filter removes", index)
             return False
         label = totals.find_total_label([texts[index] for index in self._label_indexes])
         try:
             if not self.filter.matches_date(cells, bool(_NONZERO_DIGIT.search(str(cost_cell)))):
-                if self._options.load_column:
+                self._findings.filter_row(row_number, texts, "outside the date range")
+                if self._options.load_column and self._options.partial_loads == "error":
                     self._add_row_outside_dates(row_number, lane_index, cells, texts)
+                elif lane_index is not None:
+                    self._removed_rows.add_row(row_number, lane_index, texts, "is outside the date range")
                 return False
         except DateFormatError as error:
             if cost_cell != "" and not is_placeholder(cost_cell):
@@ -205,6 +229,8 @@ class RecordReader:
         self.has_selected_row = True
         if row_number in self._hidden.row_numbers and self._options.hidden_cells == "skip":
             self._findings.skip_row(row_number, row, "a hidden row")
+            if is_load_row:
+                self._removed_rows.add_row(row_number, lane_index, texts, "is hidden")
             return True
         if not label and (lane_index is not None or (load_id and not any(lane_texts))):
             self._amounts.add_row(row_number, cells, texts)
@@ -237,7 +263,11 @@ class RecordReader:
         self.captions.check_row(row_number, texts, not self.named_lanes and not is_total)
         if is_total:
             self._headings.add_total_row(texts)
-        elif not _REPORT_LINE.match(next(filter(None, texts))):
+            self._footers.add_total(self._source, row_number, texts[self._cost_indexes[0]])
+            return
+        is_report_line = bool(_REPORT_LINE.match(next(filter(None, texts))))
+        self._footers.add_note(row_number, texts, is_report_line)
+        if not is_report_line:
             self._headings.add_heading(texts)
             self.series.add_remark(row_number, next(filter(None, texts)))
 
@@ -363,6 +393,8 @@ class RecordReader:
                 is_omitted = is_omitted and (bool(values) or self._charges.is_credit_row(cells))
                 if values and not is_omitted and is_merged_copy(cell):
                     raise NumberFormatError("is in a merged cell; give each row its own value")
+                if index in self._charges.percentage_indexes:
+                    cell = remove_percent_sign(cell)
                 values.append(Decimal(0) if is_omitted else self._parser.parse_cell(cell, currency))
         except NumberFormatError as error:
             self._findings.add_error(
@@ -402,6 +434,7 @@ class RecordReader:
             labels = [*labels, *self._charges.apply_strikethrough(cells, values)]
         try:
             is_multiplied = self._charges.convert_amounts(values, cells, self._parser)
+            minimum = self._charges.parse_minimum(cells, self._parser)
         except NumberFormatError as error:
             self._findings.add_error(f"row {row_number}: {self._options.cost_name} {error}")
             return
@@ -424,12 +457,18 @@ class RecordReader:
             tuple(values) if len(values) > 1 else (),
             self._charges.find_part_units(cells),
             is_merged_copy(cells[self._cost_indexes[0]]),
+            minimum=minimum,
+            is_converted=is_multiplied and self._charges.converts_first_column,
         )
         self._cost_sum += record.cost
         date_text = "" if self.filter.date_index is None else texts[self.filter.date_index]
         self._findings.row_keys.append(crc32(f"{lane_index} {date_text!a}".encode()))
         self.series.add_record(lane_index, record, texts)
         self._validity.add_record(lane_index, record, texts)
+        self._dates.add_record(record, texts)
+        self._amounts.unread.add_record(record, cells, self._spec.lanes[lane_index])
+        if "skip" in marks.kinds:
+            self._removed_rows.add_skipped_record(lane_index, record)
         self._line_numbers.add_record(lane_index, record, texts)
         self._records.setdefault(lane_index, []).append(record)
         if self._table.delimiter == ",":

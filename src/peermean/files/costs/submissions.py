@@ -5,7 +5,7 @@ Every error names the row, the lane and the value, and all errors of a file are 
 
 from codecs import BOM_UTF8
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import date
 from typing import Any
 
@@ -15,20 +15,27 @@ import numpy as np
 from peermean.errors import InvalidInputError
 from peermean.files.costs.aggregation import LaneAggregator
 from peermean.files.costs.charges import combine_charges
-from peermean.files.costs.cost_tables import CostFile, open_cost_file
+from peermean.files.costs.cost_tables import CostFile, compute_layout_code, open_cost_file
 from peermean.files.costs.findings import Findings
 from peermean.files.costs.fleets import read_fleet
+from peermean.files.costs.footers import FooterChecker
 from peermean.files.costs.labels import apply_labels
+from peermean.files.costs.partial_loads import check_partial_loads
 from peermean.files.costs.plain import read_plain_submission
 from peermean.files.costs.records import RecordReader
-from peermean.files.costs.saved_options import SavedOptions, create_saved_options, describe_selection
+from peermean.files.costs.saved_options import (
+    SavedOptions,
+    Selection,
+    create_saved_options,
+    describe_selection,
+)
 from peermean.files.costs.totals import remove_subtotals
-from peermean.files.costs.unit_rates import convert_unit_rates
+from peermean.files.costs.unit_rates import apply_minimums, convert_unit_rates
 from peermean.files.costs.unread_rows import check_rows_above_header, check_unread_worksheet
 from peermean.files.options import DEFAULT_OPTIONS, DecimalSeparator, ReadOptions, parse_read_options
 from peermean.files.previews import ReadReport, SubmissionPreview, SubmittedLane
 from peermean.files.readers.cells import Record, describe_rows
-from peermean.files.readers.grids import TableNotFoundError
+from peermean.files.readers.grids import TableNotFoundError, list_sheet_titles
 from peermean.files.readers.numbers import NumberParser
 from peermean.statistics.spec import FloatArray, SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, validate_submission
@@ -48,6 +55,7 @@ class ParsedFile:
     has_footer: bool = False
     row_keys: Sequence[int] = ()
     """For each selected cost, in file order, a checksum of its lane and date. The fast path omits them."""
+    selection: Selection | None = None
 
 
 def parse_plain_file(
@@ -82,11 +90,35 @@ def parse_file(
     if spec.needs_fleet:
         fleet, report = read_fleet(data, spec, options, checks_ranges=ranges is None)
         return ParsedFile(fleet.create_submission(spec), report)
-    limits = spec if ranges is None else remove_limits(spec)
-    file, options, applied_options = _open_file(data, spec, options, saved)
+    file, options, applied_options = open_with_saved_options(data, spec, options, saved)
+    layout_code = compute_layout_code(file.column_names)
+    if options.confirm_layout and options.confirm_layout != layout_code:
+        change = (
+            saved.describe_change(file.column_names) if saved and "confirm_layout" in applied_options else ""
+        )
+        raise InvalidInputError(
+            f"the file's header is not the one that you have confirmed{change}; review its columns in a dry "
+            f"run, and set confirm_layout to {layout_code}"
+        )
+    findings = Findings(None if options.confirm_layout else layout_code)
+    parsed = read_cost_file(file, data, spec, options, findings, checks_ranges=ranges is None)
+    if saved and parsed.selection:
+        saved.check_selection(applied_options, spec.period, parsed.selection)
+    return replace(parsed, report=msgspec.structs.replace(parsed.report, saved_options=applied_options))
+
+
+def read_cost_file(
+    file: CostFile,
+    data: bytes,
+    spec: SessionSpec,
+    options: ReadOptions,
+    findings: Findings,
+    checks_ranges: bool,
+) -> ParsedFile:
+    """The part of `parse_file` that follows the choice of the options. `file` was opened from `data`."""
+    limits = spec if checks_ranges else remove_limits(spec)
     if options.load_amounts in ("add", "add-related", "repeated") and not options.load_column:
         raise InvalidInputError(f"load_amounts {options.load_amounts} needs load_column")
-    findings = Findings()
     separator = _select_decimal_separator(data, spec, options)
     records, filter_values = _read_records(file, spec, options, separator, findings)
     if options.total_rows == "skip":
@@ -99,7 +131,10 @@ def parse_file(
         submission = _build_curve_submission(limits, records)
     else:
         apply_labels(records, spec, options, findings)
+        check_partial_loads(records, spec, options, findings)
         convert_unit_rates(records, spec, options, findings)
+        if options.minimum_column:
+            apply_minimums(records)
         combine_charges(records, spec, options, findings)
         submission = LaneAggregator(spec, options, findings, limits).build_submission(records)
         findings.raise_errors()
@@ -107,20 +142,18 @@ def parse_file(
         raise findings.create_empty_file_error()
     validate_submission(limits, submission)
     selection = describe_selection(file, filter_values, spec, submission)
-    if saved:
-        saved.check_selection(applied_options, spec.period, selection)
-    report = msgspec.structs.replace(findings.build_report(), saved_options=applied_options)
-    to_save = create_saved_options(options, file.column_names, spec.period, selection)
+    to_save = create_saved_options(options, data, file.column_names, spec.period, selection)
     trailing_row_count = findings.last_row_number - last_cost_row_number
     has_footer = findings.last_caption_row_number == findings.last_row_number
     return ParsedFile(
         submission,
-        report,
+        findings.build_report(),
         to_save,
         dict(findings.date_counts),
         trailing_row_count,
         has_footer,
         findings.row_keys,
+        selection,
     )
 
 
@@ -152,11 +185,13 @@ def describe_submission(spec: SessionSpec, submission: Submission) -> list[Submi
     return list(map(SubmittedLane, (spec.lane_names[index] for index in indexes), costs, volumes))
 
 
-def _open_file(
+def open_with_saved_options(
     data: bytes, spec: SessionSpec, options: ReadOptions, saved: SavedOptions | None
 ) -> tuple[CostFile, ReadOptions, dict[str, Any]]:
     """Return the file, its options, and those of them that come from `saved`."""
     selected = saved.select_options(options) if saved else {}
+    if saved and "sheet" in selected and list_sheet_titles(data) != saved.sheet_titles:
+        del selected["sheet"]
     hint = ""
     if saved and selected:
         combined = parse_read_options(options.explicit_values | selected)
@@ -187,13 +222,17 @@ def _read_records(
     records: dict[int, list[Record]] = {}
     cells = (cell for table in file.tables for cell in table.read_value_cells())
     parser = NumberParser(cells, separator, spec.currency)
-    readers = [RecordReader(table, spec, options, parser, findings, records) for table in file.tables]
+    footers = FooterChecker(options)
+    readers = [
+        RecordReader(table, spec, options, parser, findings, records, footers) for table in file.tables
+    ]
     for source, reader in zip(file.tables, readers, strict=True):
         findings.sheet = source.table.grid.title if len(readers) > 1 else None
         check_rows_above_header(source, findings)
         reader.read_rows()
         findings.date_counts.update(reader.filter.date_counts)
     findings.sheet = None
+    footers.report_suspects(file.tables, findings)
     for grid in file.unread_worksheets:
         check_unread_worksheet(grid, file.tables[0], readers[0].named_lanes, records, findings)
         readers[0].captions.check_worksheet(grid)

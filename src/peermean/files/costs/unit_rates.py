@@ -6,12 +6,14 @@ select the candidates, and one decision for all of them follows from the lanes' 
 
 import re
 from decimal import Decimal
-from itertools import compress
+from itertools import chain, compress
 from statistics import median_low
 
 from peermean.files.costs.charge_columns import is_unit_rate
 from peermean.files.costs.findings import Findings
 from peermean.files.costs.labels import request_meanings
+from peermean.files.costs.problems import list_conversion_answers
+from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Record
 from peermean.statistics.spec import SessionSpec
@@ -62,6 +64,7 @@ def convert_unit_rates(
             )
         elif is_certain and record.distance:
             record.cost *= record.distance
+            record.cost_parts = tuple(part * record.distance for part in record.cost_parts)
             record.cost_decimals = 0
             continue
         elif options.distance_column:
@@ -80,6 +83,14 @@ def convert_unit_rates(
         findings.raise_errors()
 
 
+def apply_minimums(lanes: dict[int, list[Record]]) -> None:
+    """Raise the first part of each cost to its row's minimum. All rates must have been converted."""
+    for record in chain.from_iterable(lanes.values()):
+        first_part = record.cost_parts[0] if record.cost_parts else record.cost
+        if record.minimum and 0 < first_part < record.minimum:
+            record.cost += record.minimum - first_part
+
+
 def _is_small(record: Record, reference_cost: float) -> bool:
     return abs(record.cost) * _MIN_RANGE_TO_RATE_RATIO < reference_cost
 
@@ -95,6 +106,7 @@ def _select_rates(
         (index, record)
         for index, record in rows
         if record.marks.unit in units
+        and not record.is_converted
         and (abs(record.cost) < limit or (record.marks.unit and _is_small(record, spec.lanes[index].max)))
     ]
 
@@ -116,7 +128,12 @@ def _reject_mixed_units(
     rows: list[tuple[int, Record]], spec: SessionSpec, options: ReadOptions, findings: Findings
 ) -> None:
     """Only one of several cost columns may hold a rate, which is then far below the others."""
-    limits = list(map(_get_max_rate, options.cost_columns))
+    meanings = ValueMeanings(options.value_meanings)
+    declared = [meanings.find_meaning(name, name) for name in options.cost_columns]
+    limits = [
+        0 if meaning and meaning.action == "per" else _get_max_rate(name)
+        for name, meaning in zip(options.cost_columns, declared, strict=True)
+    ]
     for index, record in rows if len(limits) > 1 else ():
         parts, marks = list(map(abs, record.cost_parts)), record.marks
         if record.part_units and any(parts):
@@ -142,7 +159,9 @@ def _reject_mixed_units(
                 [record],
                 spec.lane_names[index],
                 f"{evidence}, so {part:f} may be a rate that cannot be added to "
-                f"{max(parts):f}; give amounts in all cost columns, or set unit_rates to keep if they are",
+                f"{max(parts):f}; give amounts in all cost columns, set value_meaning as in "
+                f"{f'{name}=per COLUMN'!r}, or set unit_rates to keep if they are amounts",
+                list_conversion_answers(name)[1:],
             )
 
 

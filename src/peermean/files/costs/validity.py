@@ -7,6 +7,7 @@ from datetime import date
 
 from peermean.files.costs.findings import Findings
 from peermean.files.costs.label_columns import split_column_name
+from peermean.files.costs.problems import create_dismissal, list_row_answers
 from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Record
@@ -18,7 +19,7 @@ from peermean.statistics.periods import parse_period
 _SUBJECT = (
     r"(?:rate|price|contract|tariff|quote|bid|award|valid(?:ity)?|eff(?:ective)?\.?|good|term|gültig|date)"
 )
-_VALIDITY_COLUMN = re.compile(
+VALIDITY_COLUMN = re.compile(
     rf"(?:{_SUBJECT} )*(?:(?P<end>exp(?:ir\w+|\.)?|ends?|termination|until|thru|through|to|till|bis|validity)"
     r"|eff(?:ective)?\.?|starts?|from|since|ab)(?: (?:date|dt|on))?"
 )
@@ -27,7 +28,7 @@ _NO_END = re.compile("open(?:[ -]ended)?|evergreen|never|ongoing|indefinite(?:ly
 _LEADING_QUARTER = re.compile("^(q[1-4])[ /-]([0-9]{4})$", re.I)
 
 
-def _parse_limit(text: str, is_end: bool) -> list[date]:
+def parse_limit(text: str, is_end: bool) -> list[date]:
     """Return the possible days. A month, quarter or year stands for its first or its last."""
     if is_end and _NO_END.fullmatch(text):
         return [date.max]
@@ -43,7 +44,7 @@ class ValidityChecker:
         self._table, self._options, self._period = table, options, parse_period(period)
         self._meanings = meanings
         matches = {
-            index: _VALIDITY_COLUMN.fullmatch(split_column_name(table, index))
+            index: VALIDITY_COLUMN.fullmatch(split_column_name(table, index))
             for index in range(len(table.names) if self._period else 0)
         }
         self._end_indexes = {index for index, match in matches.items() if match and match["end"]}
@@ -70,14 +71,16 @@ class ValidityChecker:
                 is_declared = self._meanings.find_column_meaning(name, text)
                 if not text or is_placeholder(text) or (is_vague and text.isdigit()) or is_declared:
                     continue
-                if not (dates := _parse_limit(_RANGE_SEPARATOR.split(text[:80])[-1], is_end)):
+                if not (dates := parse_limit(_RANGE_SEPARATOR.split(text[:80])[-1], is_end)):
                     if is_vague:
                         continue
                     findings.add_error(
                         f"row {row_number}: {text[:40]!r} in column {name!r} is no known form of a date, so "
                         "the rate may not apply in the session's period; write a date, or set value_meaning "
                         f"to {f'{name}:{text[:40]}=count'!r} or {f'{name}:{text[:40]}=skip'!r}, or to "
-                        f"{f'{name}:*=count'!r} if the column does not affect costs"
+                        f"{f'{name}:*=count'!r} if the column does not affect costs",
+                        [*list_row_answers(name, text[:40]), create_dismissal(name)],
+                        name,
                     )
                     break
                 earlier_starts[lane_index] += max(dates) <= first_date and not self._end_indexes
@@ -89,6 +92,8 @@ class ValidityChecker:
                         f"apply in the session's period; set date_column to that column, date_from to "
                         f"{bounds[0]} and date_to to {bounds[1]}, or set value_meaning as in "
                         f"{f'{name}:{text[:40]}=skip'!r}, "
-                        f"or to {f'{name}:*=count'!r} if the column does not affect costs"
+                        f"or to {f'{name}:*=count'!r} if the column does not affect costs",
+                        [list_row_answers(name, text[:40])[1], create_dismissal(name)],
+                        name,
                     )
                     break

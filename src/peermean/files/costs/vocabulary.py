@@ -42,6 +42,11 @@ PIVOT_CAPTION = re.compile(
     r" (?:of|von|de) (?P<field>.+)"
 )
 """A spreadsheet's name for the values of a pivot table. Their default is the sum over all loads."""
+COUNT_COLUMN = re.compile(
+    rf"(?:.*[ #])?(?:loads|trips|shipments|moves)|volume|n|count\b.*|(?:{FLAT_UNIT}|order|invoice) count"
+    r"|anzahl"
+)
+TOTAL_COLUMN = re.compile(r"(?:grand |invoice )?total(?: (?:cost|amount|charge|rate|due)s?)?|all[ -]?in.*")
 TRUE_VALUES = frozenset(("1", "x", "y", "yes", "true", "ja", "wahr", "oui", "sí", "si", "tak"))
 FALSE_VALUES = frozenset(("0", "0.0", "n", "no", "false", "nein", "nee", "falsch", "non", "nie"))
 VOID_COLUMN = re.compile(

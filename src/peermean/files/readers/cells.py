@@ -145,6 +145,10 @@ class Record(msgspec.Struct, gc=False):
     is_merged_copy: bool = False
     may_be_item: bool = False
     """The row has no number, and may be a further item or stop of the load above, with that load's total."""
+    minimum: Decimal | None = None
+    """The least amount for the first cost column."""
+    is_converted: bool = False
+    """The meanings of the cost columns have turned their rates into amounts."""
 
     @property
     def number(self) -> str:

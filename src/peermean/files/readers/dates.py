@@ -9,6 +9,9 @@ from functools import cached_property, lru_cache
 from peermean.files.options import DateOrder
 from peermean.files.readers.cells import Cell, DateText
 
+LOAD_YEARS = range(1971, 2079)
+"""A database's default for a missing date, such as 1900-01-01, 1970-01-01 or 9999-12-31, is outside."""
+LOAD_DATE_RANGE = date(LOAD_YEARS[0], 1, 1), date(LOAD_YEARS[-1], 12, 31)
 _MONTH_NAMES = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 _MONTH_COUNT = len(_MONTH_NAMES)
 _TIME = r"(?:,?[t ] ?(?:[0-9]{1,2}(?:[:.h][0-9]| ?[ap]m)|[0-2][0-9][0-5][0-9]).*)?"

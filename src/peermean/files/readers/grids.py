@@ -47,6 +47,11 @@ def open_grids(data: bytes, options: ReadOptions) -> list[Grid]:
     ]
 
 
+def list_sheet_titles(data: bytes) -> list[str]:
+    """Return the titles of the visible worksheets, of which text has none."""
+    return [str(grid.title) for grid in open_grids(data, ReadOptions())] if is_workbook(data) else []
+
+
 def _decode_text(data: bytes, encoding: str | None) -> str:
     if encoding is None:
         from charset_normalizer import from_bytes

@@ -12,6 +12,8 @@ from collections.abc import Iterable
 from decimal import Decimal
 from functools import cached_property
 
+from msgspec.structs import replace
+
 from peermean.files.options import DecimalSeparator
 from peermean.files.readers.cells import UNCALCULATED_FORMULA, Cell, Number
 from peermean.files.readers.currencies import CurrencyChecker, CurrencyError, find_currency_code
@@ -73,6 +75,15 @@ def parse_possible_values(cell: Cell) -> frozenset[Decimal]:
 
 def has_currency(cell: Cell) -> bool:
     return bool(cell.format.currency if isinstance(cell, Number) else _parse_readings(cell.strip())[1])
+
+
+def remove_percent_sign(cell: Cell) -> Cell:
+    """Return 5 for a cell that displays `5%`, whether it stores that text, 5 or 0.05."""
+    if isinstance(cell, str):
+        return cell.removesuffix("%").rstrip()
+    if not cell.format.is_percentage:
+        return cell
+    return replace(cell, value=100 * cell.value, format=replace(cell.format, is_percentage=False))
 
 
 def is_placeholder(cell: Cell) -> bool:

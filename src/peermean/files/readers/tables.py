@@ -5,13 +5,21 @@ Rows above the header are a title. For text, the delimiter is the one under whic
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
-from itertools import dropwhile, takewhile
+from itertools import dropwhile, islice, takewhile
 
 from peermean.errors import InvalidInputError
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Grid, Row, normalize_column_name, quote_cells
 from peermean.files.readers.grids import TableNotFoundError
-from peermean.files.readers.headers import Header, HeaderMatch, RowPredicate, find_header
+from peermean.files.readers.headers import (
+    MAX_HEADER_ROW,
+    Header,
+    HeaderMatch,
+    RowPredicate,
+    find_header,
+    infer_header,
+    is_position,
+)
 
 __all__ = ["Table", "TableNotFoundError", "find_tables", "normalize_column_name"]
 
@@ -43,6 +51,9 @@ class Table:
         rows = {row_number: cells for row_number, cells in self.read_title_rows() if any(cells)}
         row_numbers = range(self.header.row_number - len(self.header.rows), 0, -1)
         return any(any(rows[number][start:end]) for number in takewhile(rows.__contains__, row_numbers))
+
+    def get_name(self, index: int) -> str:
+        return self.names[index] or f"column {index + 1}"
 
     def get_index(self, column: str) -> int:
         return self.indexes[self.columns.index(column)]
@@ -76,7 +87,9 @@ def find_tables(
     tables: list[Table] = []
     failures = []
     for grid in grids:
-        match = find_header(grid.scan_rows(), column_lists, is_data_row)
+        match = _match_positions(grid, column_lists, is_data_row) or find_header(
+            grid.scan_rows(), column_lists, is_data_row
+        )
         if not match.missing_columns:
             tables.append(_create_table(match, grid))
             if grid.delimiter:
@@ -97,6 +110,20 @@ def find_tables(
             f"worksheets {titles} all have the columns; set sheet, once for each one to read"
         )
     return tables
+
+
+def _match_positions(
+    grid: Grid, column_lists: Sequence[Sequence[str]], is_data_row: RowPredicate | None
+) -> HeaderMatch | None:
+    """Return None unless a column is named by a number that is its position, and no name in the header."""
+    if not any(map(is_position, column_lists[0])):
+        return None
+    named = find_header(grid.scan_rows(), column_lists, is_data_row)
+    if not named.missing_columns and not all(map(is_position, named.columns)):
+        return None
+    header = infer_header(list(islice(grid.scan_rows(), 2 * MAX_HEADER_ROW)), is_data_row)
+    matches = (columns for columns in column_lists if all(map(header.find_column, columns)))
+    return next((HeaderMatch(header, columns, []) for columns in matches), None)
 
 
 def _create_table(match: HeaderMatch, grid: Grid) -> Table:
@@ -126,5 +153,6 @@ def _create_header_error(matches: Sequence[HeaderMatch], columns: Sequence[str])
     hint = "; or set volume_source to rows, if each row is one load" * ("volume" in match.missing_columns)
     return TableNotFoundError(
         f"no header row has the column {quote_cells(match.missing_columns)}; row {match.header.row_number} "
-        f"has {quote_cells(found)}. Rename the column, or set lane_column, cost_column or volume_column{hint}"
+        f"has {quote_cells(found)}. Rename the column, or set lane_column, cost_column or volume_column to a "
+        f"name or a position from 1{hint}"
     )

@@ -181,7 +181,7 @@ def parse_number_format(code: str, has_strikethrough: bool = False) -> NumberFor
         zero_padded_width=len(pattern) if not pattern.strip("0") else 0,
         is_percentage="%" in pattern,
         shows_zero_as_dash=any(not re.search("0|general|@", section, re.I) for section in zero_sections),
-        suffix=normalize_text(_FORMAT_DIGITS.split(displayed_code)[-1]),
+        suffix=normalize_text(_FORMAT_DIGITS.split(displayed_code)[-1]) or "%" * ("%" in displayed_code),
         has_strikethrough=has_strikethrough,
     )
 

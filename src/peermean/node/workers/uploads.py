@@ -25,8 +25,10 @@ from peermean.files.costs.submissions import (
     parse_file_for_encoded_spec,
     parse_plain_file,
 )
+from peermean.files.layouts import LayoutPreview
 from peermean.files.options import ReadOptions
 from peermean.files.readers.workbooks import is_workbook
+from peermean.files.review.preview import preview_layout, preview_layout_for_encoded_spec
 from peermean.files.worker import LIMIT_HINT, MAX_CPU_SECONDS, MAX_MEMORY_BYTES, WorkerRequest
 from peermean.statistics.spec import FloatArray, SessionSpec, encode_spec
 from peermean.storage.store import Store
@@ -68,6 +70,15 @@ class UploadParser(SavedOptionStore):
                 if parsed := await asyncio.to_thread(parse_plain_file, data, spec, *arguments):
                     return parsed
         call = partial(parse_file_for_encoded_spec, data, encode_spec(spec), *arguments)
+        return await self.run_in_worker(call, ["peermean.statistics.curves"] if spec.needs_curves else [])
+
+    async def preview_layout(self, data: bytes, spec: SessionSpec, options: ReadOptions) -> LayoutPreview:
+        """See `review.preview.preview_layout`."""
+        arguments = options, self.read_saved_options(spec.topic)
+        if len(data) < MAX_THREAD_BYTES and not is_workbook(data):
+            async with self._thread_lock:
+                return await asyncio.to_thread(preview_layout, data, spec, *arguments)
+        call = partial(preview_layout_for_encoded_spec, data, encode_spec(spec), *arguments)
         return await self.run_in_worker(call, ["peermean.statistics.curves"] if spec.needs_curves else [])
 
     async def run_in_worker(self, call: Callable[[], T], module_names: Sequence[str] = ()) -> T:

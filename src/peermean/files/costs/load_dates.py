@@ -1,0 +1,161 @@
+"""Detects rows from outside the session's period in a file that is read without `date_column`."""
+
+import re
+from collections.abc import Iterable, Sequence
+from datetime import date
+from itertools import islice
+
+from peermean.files.costs.findings import Findings
+from peermean.files.costs.label_columns import SAMPLE_ROW_COUNT, split_column_name
+from peermean.files.costs.problems import Answer, create_meaning_answer
+from peermean.files.costs.validity import VALIDITY_COLUMN, parse_limit
+from peermean.files.meanings import ValueMeanings
+from peermean.files.options import ReadOptions
+from peermean.files.readers.cells import Record
+from peermean.files.readers.dates import LOAD_YEARS, parse_month, parse_possible_dates
+from peermean.files.readers.numbers import is_number, is_placeholder
+from peermean.files.readers.tables import Table
+from peermean.statistics.periods import parse_period
+
+DateRange = tuple[date, date]
+
+_TIME_OF_DAY = re.compile(r"[ T][0-9]{1,2}:.*")
+_TRIP_LIMIT_COLUMN = re.compile(r"(?:start|end)(?: (?:date|dt))?")
+_MAX_TRANSIT_DAYS = 14
+_MAX_NUMERIC_DATE_DISTANCE_DAYS = 400
+"""A number is a date by its value alone only near the period. Other numbers are IDs or ZIP codes."""
+
+
+def find_period_range(period: str) -> DateRange | None:
+    """Like `parse_period`, and also for `Jan 2027` and `Q1 2027`."""
+    limits = parse_limit(period, False), parse_limit(period, True)
+    return (limits[0][0], limits[1][0]) if len(set(limits[0])) == len(set(limits[1])) == 1 else None
+
+
+def list_date_options(column: str, period: str, dates: DateRange) -> tuple[tuple[str, str], ...]:
+    """Return the options that select the rows of `period`, whose first and last day are `dates`."""
+    limits = () if parse_period(period) else (("date_from", str(dates[0])), ("date_to", str(dates[1])))
+    return (("date_column", column), *limits)
+
+
+def has_dates(name: str, texts: Iterable[str], dates: DateRange) -> bool:
+    """Whether most of the `texts` in the column `name` are days or months."""
+    values = [text for text in texts if text and not is_placeholder(text)]
+    return 2 * sum(_is_date(name, text, dates) for text in values) > len(values)
+
+
+def _is_date(name: str, text: str, dates: DateRange) -> bool:
+    if not is_number(text):
+        return bool(parse_possible_dates(text) or parse_month(text))
+    days = parse_possible_dates(text)
+    is_near = bool(days) and abs((days[0] - dates[0]).days) < _MAX_NUMERIC_DATE_DISTANCE_DAYS
+    return bool(days) and ("date" in name or (is_near and text.isdigit() and len(text) >= len("20270131")))
+
+
+def _count_days_outside(text: str, dates: DateRange) -> list[int]:
+    """Return the distance from `dates` with the month first and with the day first."""
+    starts, ends = (
+        (parse_limit(text, False), parse_limit(text, True))
+        if parse_month(text)
+        else (parse_possible_dates(text),) * 2
+    )
+    distances = [
+        max((start - dates[1]).days, (dates[0] - end).days, 0)
+        for start, end in zip(starts, ends, strict=True)
+        if start.year in LOAD_YEARS
+    ]
+    return [distances[0], distances[-1]] if distances else []
+
+
+class LoadDateChecker:
+    """A file passes if one column shows that it was exported for the period.
+
+    That column has several dates, all within the period. It must precede each column with distant dates, as
+    a ship date precedes a due date.
+    """
+
+    def __init__(
+        self,
+        table: Table,
+        number_index: int | None,
+        options: ReadOptions,
+        meanings: ValueMeanings,
+        period: str,
+    ) -> None:
+        self._table, self._period, self._meanings = table, period, meanings
+        self._has_loads = options.has_loads
+        dates = None if options.date_column else find_period_range(period)
+        self._dates = dates or (date.min, date.max)
+        rows = [cells for _, cells in islice(table.read_rows(), SAMPLE_ROW_COUNT)] if dates else []
+        self._rows: dict[int, dict[str, int]] = {}
+        """By column, the first row with each date."""
+        self._record_count = 0
+        for index, name in enumerate(table.names if dates else ()):
+            if index in (*table.indexes, number_index) or meanings.covers_column(table.get_name(index)):
+                continue
+            is_trip_limit = number_index is not None and _TRIP_LIMIT_COLUMN.fullmatch(name)
+            texts = {str(cells[index]).strip() for cells in rows if index < len(cells)}
+            is_validity = VALIDITY_COLUMN.fullmatch(split_column_name(table, index)) and not is_trip_limit
+            if not is_validity and has_dates(name, texts, self._dates):
+                self._rows[index] = {}
+
+    def add_record(self, record: Record, texts: Sequence[str]) -> None:
+        if self._rows and record.cost and "skip" not in record.marks.kinds:
+            self._record_count += 1
+            self._has_loads |= bool(record.load_id)
+            for index, rows in self._rows.items():
+                rows.setdefault(_TIME_OF_DAY.sub("", texts[index][:64]), record.row_number)
+
+    def report_suspects(self, findings: Findings) -> None:
+        columns = {index: self._measure_distances(index) for index in self._rows}
+        inside_indexes = [
+            index
+            for index, distances in columns.items()
+            if distances and not any(distances.values()) and len(distances) >= min(2, self._record_count)
+        ]
+        for index, distances in columns.items():
+            text = max(distances, key=distances.__getitem__, default="")
+            if not distances.get(text):
+                continue
+            is_near = distances[text] <= _MAX_TRANSIT_DAYS
+            # One day on all rows is that of an export, or the issue of a rate sheet.
+            is_constant = len(distances) == 1 < self._record_count and not parse_month(text)
+            if inside_indexes and (inside_indexes[0] < index or is_near or is_constant):
+                continue
+            if not is_constant or self._has_loads:
+                self._report_row(index, text, columns, findings)
+                return
+
+    def _measure_distances(self, index: int) -> dict[str, int]:
+        """Return each date's distance from the period, under the order of month and day that fits best."""
+        name = self._table.get_name(index)
+        readings = {
+            text: distances
+            for text in self._rows[index]
+            if (distances := _count_days_outside(text, self._dates))
+            and not self._meanings.find_column_meaning(name, text)
+        }
+        order = min((0, 1), key=lambda order: sum(distances[order] for distances in readings.values()))
+        return {text: distances[order] for text, distances in readings.items()}
+
+    def _report_row(
+        self, index: int, text: str, columns: dict[int, dict[str, int]], findings: Findings
+    ) -> None:
+        name, answers = self._table.get_name(index), []
+        for other, distances in columns.items():
+            column, reference = self._table.get_name(other), self._table.header.get_reference(other)
+            label = f"Read only the rows of {self._period}, by column {column!r}"
+            if not any(map(parse_month, distances)):
+                answers.append(Answer(label, list_date_options(reference, self._period, self._dates)))
+            elif months := [month for month, distance in distances.items() if not distance]:
+                pairs = [(("filter_column", reference), ("filter_value", month)) for month in months]
+                answers.append(Answer(label, tuple(pair for item in pairs for pair in item)))
+        label = f"Column {name!r} does not tell when a load ran"
+        option = "filter_column and filter_value" if parse_month(text) else "date_column"
+        findings.add_error(
+            f"row {self._rows[index][text]}: {text!r} in column {name!r} is outside period {self._period!r}; "
+            f"set {option} to read only the period's rows, or value_meaning to {f'{name}:*=count'!r} if the "
+            "column does not tell when a load ran",
+            [*answers, create_meaning_answer(label, f"{name}:*=count")],
+            name,
+        )

@@ -1,0 +1,325 @@
+"""Accounts for the unread columns of numbers, which may hold a charge, a minimum, a credit or a code."""
+
+import re
+from collections.abc import Sequence
+from statistics import median
+
+from peermean.files.costs.charge_columns import is_unit_rate
+from peermean.files.costs.column_sample import ColumnSample, is_product, parse_value
+from peermean.files.costs.cost_tables import CostTable
+from peermean.files.costs.findings import Findings
+from peermean.files.costs.label_columns import SAMPLE_ROW_COUNT
+from peermean.files.costs.load_numbers import INVOICE_COLUMN, LOAD_COLUMN
+from peermean.files.costs.matrices import COST_WORD, OTHER_QUANTITY
+from peermean.files.costs.problems import Answer, create_dismissal, create_meaning_answer
+from peermean.files.costs.vocabulary import (
+    COUNT_COLUMN,
+    DEDUCTION_WORD,
+    DESCRIPTIVE_FLAG_COLUMN,
+    QUANTITY_UNIT,
+    TOTAL_COLUMN,
+    classify_column,
+    classify_value,
+)
+from peermean.files.meanings import ValueMeanings
+from peermean.files.options import ReadOptions
+from peermean.files.readers.cells import Cell, Record
+from peermean.files.readers.numbers import (
+    has_currency,
+    is_placeholder,
+    parse_possible_values,
+    remove_percent_sign,
+)
+from peermean.statistics.catalog import LaneSpec
+from peermean.statistics.spec import SessionSpec
+
+MAX_CODE = 999
+
+_CREDIT_COLUMN = re.compile(
+    r"(?!.*(?:limit|terms|days|score|\bno\b|number|#))"
+    rf"(?:.*(?:{DEDUCTION_WORD.pattern}|credited|adjust|revers|writ+en?.?off)|cr\b)"
+)
+_IDENTIFIER_COLUMN = re.compile(r"#|\b(?:id|n[or]|num|number|ref|row|pos|rank)\b")
+_MEASURE_COLUMN = re.compile(r"\b(?:min|max|length|deadhead|fees?|margin|revenue|profit|balance)\b")
+MINIMUM_COLUMN = re.compile(r"\bmin(?:im|dest|\b)")
+_CENTS = re.compile(r"[.,][0-9]{2}$")
+_RATIO = re.compile(r"0[.,][0-9]{3,}$")
+_MAX_CODE_COUNT = 8
+_MIN_CHARGE_SHARE = 0.01
+"""Smaller numbers under an unknown name, relative to the cost, are counts or ratios."""
+_MIN_RANGE_TO_RATE_RATIO = 100
+
+
+def reviews_charges(spec: SessionSpec, options: ReadOptions) -> bool:
+    """Whether each charge in a file must be counted or dismissed. Otherwise any `cost_column` is valid."""
+    return bool(spec.cost_includes or options.confirm_layout)
+
+
+def names_identifier(name: str) -> bool:
+    return bool(_IDENTIFIER_COLUMN.search(name))
+
+
+def names_charge(name: str) -> bool:
+    """Whether a column's `name` has a known surcharge among its words, as `Carrier fuel %` has."""
+    texts = (name, *re.findall(r"\w+", name))
+    is_charge = any(classify_value(text, "type") == "surcharge" for text in texts)
+    return is_charge and not names_identifier(name)
+
+
+def names_quantity(name: str) -> bool:
+    """Whether a column's `name` is that of a count, a measure or an identifier, and not of an amount."""
+    patterns = (OTHER_QUANTITY, QUANTITY_UNIT, _IDENTIFIER_COLUMN)
+    is_measure = any(pattern.search(name) for pattern in patterns) or classify_column(name) != "other"
+    is_number = any(pattern.fullmatch(name) for pattern in (COUNT_COLUMN, LOAD_COLUMN, INVOICE_COLUMN))
+    return is_number or (is_measure and not (COST_WORD.search(name) and classify_column(name) != "type"))
+
+
+class UnreadAmountChecker:
+    """Takes the selected rows that have a catalog lane, with or without a cost."""
+
+    def __init__(
+        self,
+        source: CostTable,
+        sample: ColumnSample,
+        spec: SessionSpec,
+        options: ReadOptions,
+        meanings: ValueMeanings,
+    ) -> None:
+        self._table, self._cost_indexes = source.table, source.cost_indexes
+        self._sample, self._names = sample, sample.names
+        self._options, self._meanings, self._cost_includes = options, meanings, spec.cost_includes
+        self._reviews_charges = reviews_charges(spec, options)
+        factor_indexes = {
+            index
+            for meaning in meanings.by_key.values()
+            if meaning.quantity_column
+            for index in self._table.header.find_column(meaning.quantity_column)
+        }
+        names = {
+            index: name
+            for index, name in self._names.items()
+            if index not in (*source.value_indexes, *factor_indexes)
+            and not meanings.covers_column(self._table.get_name(index))
+        }
+        if {"min", "max"} <= set(names.values()):  # A template has the lanes' ranges.
+            names = {index: name for index, name in names.items() if name not in ("min", "max")}
+        self._code_indexes = {
+            index
+            for index, name in names.items()
+            if _CREDIT_COLUMN.match(name) or (options.has_loads and classify_column(name) == "other")
+        }
+        self._amount_indexes = [
+            index for index, name in names.items() if names_charge(name) or not names_quantity(name)
+        ]
+        self._examples: dict[int, dict[tuple[str, bool], int]] = {
+            index: {}
+            for index in names
+            if index in self._code_indexes or (self._reviews_charges and index in self._amount_indexes)
+        }
+        """By unread column, the first row with each text, and with or without a cost."""
+        self._minimum_indexes = [index for index, name in names.items() if MINIMUM_COLUMN.search(name)]
+        self._exceeding_rows: dict[int, int] = {}
+        """By column, the first row whose number may be a minimum above its cost."""
+        self._exceeded_indexes: set[int] = set()
+        self._rate_count = 0
+
+    def add_row(self, row_number: int, texts: Sequence[str], has_cost: bool) -> None:
+        for index, examples in self._examples.items():
+            if len(examples) < SAMPLE_ROW_COUNT or not has_cost:
+                examples.setdefault((texts[index], has_cost), row_number)
+
+    def add_record(self, record: Record, cells: Sequence[Cell], lane: LaneSpec) -> None:
+        """Compare the first part of the cost with the numbers that may be its minimum."""
+        is_rate = record.distance is not None and (
+            "per" in record.marks.kinds
+            or (
+                (is_unit_rate(record.marks.unit) or self._options.distance_column)
+                and record.cost * _MIN_RANGE_TO_RATE_RATIO < lane.max
+            )
+        )
+        is_computed = (is_rate or record.is_converted) and self._options.unit_rates != "keep"
+        if not (is_computed or self._minimum_indexes) or self._options.minimum_column:
+            return
+        distance = float(record.distance or 1) if is_rate and is_computed else 1
+        cost = float(record.cost_parts[0] if record.cost_parts else record.cost) * distance
+        self._rate_count += bool(is_computed)
+        is_sampled = is_computed and self._rate_count <= SAMPLE_ROW_COUNT
+        for index in (*self._minimum_indexes, *(self._amount_indexes if is_sampled else ())):
+            value = parse_value(cells[index])
+            if index not in self._amount_indexes:
+                if OTHER_QUANTITY.search(self._names[index]) and is_rate and value > distance:
+                    self._exceeding_rows.setdefault(index, record.row_number)
+            elif 0 < 1.01 * cost < value <= lane.max or (index in self._minimum_indexes and 0 < cost < value):
+                self._exceeding_rows.setdefault(index, record.row_number)
+            elif 0 < value < 0.99 * cost:
+                self._exceeded_indexes.add(index)
+
+    def report_suspects(self, findings: Findings) -> None:
+        for index in sorted({*self._examples, *self._exceeding_rows}):
+            if self._may_be_minimum(index):
+                self._report_minimum(index, findings)
+                continue
+            examples = self._examples.get(index, {})
+            numbers = {
+                key: value
+                for key in examples
+                if (value := parse_value(remove_percent_sign(key[0])))
+                and not self._meanings.find_column_meaning(self._table.get_name(index), key[0])
+            }
+            if not numbers:
+                continue
+            is_credit = bool(_CREDIT_COLUMN.match(self._names[index]))
+            if self._reviews_charges and not is_credit and self._may_be_charge(index, numbers):
+                self._report_charge(index, examples[next(iter(numbers))], findings)
+            elif (is_credit or index in self._code_indexes) and (
+                row_number := self._find_unexplained_row(index, numbers)
+            ):
+                is_doubt = not is_credit and all(has_cost for _, has_cost in numbers)
+                self._report_number(index, row_number, is_doubt, findings)
+
+    def _may_be_minimum(self, index: int) -> bool:
+        """Under an unknown name, a minimum has few values, or is below some costs. A total is neither."""
+        if index not in self._exceeding_rows or index in self._minimum_indexes:
+            return index in self._exceeding_rows
+        values = [row[index] for row in self._sample.rows]
+        has_few_values = 2 * len(set(values)) <= len(values)
+        return not names_charge(self._names[index]) and (has_few_values or index in self._exceeded_indexes)
+
+    def _may_be_charge(self, index: int, numbers: dict[tuple[str, bool], float]) -> bool:
+        """Whether the unread column `index` may belong in the cost, or in its place."""
+        name, rows, cost_index = self._names[index], self._sample.rows, self._cost_indexes[0]
+        texts = {text for text, _ in self._examples[index] if text and not is_placeholder(text)}
+        if (
+            index not in self._amount_indexes
+            or not rows
+            or texts <= {"0", "1"}
+            or 2 * len(numbers) < len(texts)
+        ):
+            return False
+        others = [other for other in self._sample.list_numeric_indexes(rows) if other != index]
+        is_total = bool(TOTAL_COLUMN.fullmatch(self._names[cost_index])) or self._sample.is_sum(
+            rows, cost_index, []
+        )
+        size = median(map(abs, numbers.values())) / (median(abs(row[cost_index]) for row in rows) or 1)
+        if is_total and size < 1:
+            # A total lacks only a charge that another column adds to it.
+            return any(self._sample.is_sum(rows, other, [cost_index, index], 0) for other in others)
+        if self._sample.is_sum(rows, index, self._cost_indexes, 0):
+            return False  # It adds nothing, or other columns that are reported themselves.
+        if names_charge(name):
+            return True
+        if any(is_product(rows, cost, index, other, 0.01) for cost in self._cost_indexes for other in others):
+            return False  # The cost divided by a quantity.
+        if size < 0.5:
+            is_count = not COST_WORD.search(name) and not any(map(has_currency, texts))
+            return size >= _MIN_CHARGE_SHARE or not is_count
+        cost_word = self._names[cost_index].split()[-1:]
+        is_alternative = name.split()[-1:] == cost_word and not TOTAL_COLUMN.fullmatch(name)
+        return bool(COST_WORD.search(name)) and not is_alternative
+
+    def _find_unexplained_row(self, index: int, numbers: dict[tuple[str, bool], float]) -> int | None:
+        """Return a row whose number in the unread column `index` may be a credit or a code."""
+        name, examples, rows = self._names[index], self._examples[index], self._sample.rows
+        cost_index, first_row = self._cost_indexes[0], examples[next(iter(numbers))]
+        uncosted_rows = [examples[key] for key in numbers if not key[1]]
+        if _CREDIT_COLUMN.match(name):
+            negated_rows = [row | {index: -abs(row[index])} for row in rows]
+            is_net = "net" in self._names[cost_index].split() or self._sample.is_sum(
+                negated_rows, cost_index, [index]
+            )
+            return next(iter(uncosted_rows), None if is_net else first_row)
+        patterns = (
+            OTHER_QUANTITY,
+            QUANTITY_UNIT,
+            DESCRIPTIVE_FLAG_COLUMN,
+            _IDENTIFIER_COLUMN,
+            _MEASURE_COLUMN,
+        )
+        is_named = (
+            classify_value(name, "type")
+            or LOAD_COLUMN.fullmatch(name)
+            or any(pattern.search(name) for pattern in patterns)
+        )
+        texts = {text for text, _ in examples if not is_placeholder(text)}
+        if is_named or texts <= {"", "0", "1"} or not all(map(parse_possible_values, texts - {""})):
+            return None  # `labels` checks flags and words.
+        if len(uncosted_rows) == len(numbers):  # The other side of a ledger.
+            return first_row
+        if (
+            not name
+            or COST_WORD.search(name)
+            or (name.endswith("s") and max(numbers.values()) < _MAX_CODE_COUNT)
+        ):
+            return None  # A side table, a charge that `cost_column` leaves out, or a count.
+        is_sparse = 3 * sum(not row[index] for row in rows) >= len(rows)
+        has_amounts = is_sparse or any(_CENTS.search(text) or has_currency(text) for text in texts)
+        has_codes = 1 < len(texts) <= _MAX_CODE_COUNT and all(
+            text.isdigit() and int(text) <= MAX_CODE for text in texts
+        )
+        is_ratio = max(map(abs, numbers.values())) < 1 and any(map(_RATIO.match, texts))
+        # Over half of most costs is another price of the loads, unless a load has none.
+        large_count = sum(2 * row[index] > row[cost_index] > 0 for row in rows)
+        is_price = all(row[index] for row in rows) and 2 * large_count > len(rows) > 1
+        # The review of a layout shows these too, because its confirmation dismisses them at no cost.
+        has_deductions = has_amounts and (bool(self._options.confirm_layout) or not (is_ratio or is_price))
+        is_part = self._sample.is_sum(rows, cost_index, [index])
+        return first_row if (has_deductions or has_codes) and not is_part else None
+
+    def _list_answers(self, index: int) -> dict[str, Answer]:
+        name, column = self._table.get_name(index), self._table.header.get_reference(index)
+        cost_pair = ("cost_column", column)
+        return {
+            "add": Answer("Add it to the cost", (cost_pair,)),
+            "subtract": Answer(
+                "Subtract it from the cost", (cost_pair, ("value_meaning", f"{name}=subtract"))
+            ),
+            "replace": Answer("It is the whole cost", (cost_pair,), replaces_values=True),
+            "minimum": Answer("It is a minimum charge", (("minimum_column", column),)),
+        }
+
+    def _report_minimum(self, index: int, findings: Findings) -> None:
+        name, is_amount = self._table.get_name(index), index in self._amount_indexes
+        remedy = "set minimum_column to it" if is_amount else "give the billed distance"
+        findings.add_error(
+            f"row {self._exceeding_rows[index]}: column {name!r} may be a minimum that raises the cost; "
+            f"{remedy}, or set value_meaning to {f'{name}:*=count'!r} if it is none",
+            [*[self._list_answers(index)["minimum"]] * is_amount, create_dismissal(name)],
+            name,
+        )
+
+    def _report_charge(self, index: int, row_number: int, findings: Findings) -> None:
+        name, rows, answers = self._table.get_name(index), self._sample.rows, self._list_answers(index)
+        is_larger = all(row[index] >= row[self._cost_indexes[0]] for row in rows)
+        if index in self._minimum_indexes:
+            keys, remedy = ["minimum"], "set minimum_column to it"
+        elif is_larger and TOTAL_COLUMN.fullmatch(self._names[index]):
+            keys, remedy = ["replace"], "make it the only cost_column"
+        elif is_larger:
+            keys, remedy = ["replace", "add"], "name it as the only or as a further cost_column"
+        else:
+            keys = ["add"] if names_charge(self._names[index]) else ["add", "subtract", "minimum"]
+            remedy = "name it as a further cost_column"
+        definition = (
+            f", and the session's costs include {self._cost_includes[:200]!r}" if self._cost_includes else ""
+        )
+        entry = f"{name}:*=count"
+        findings.add_error(
+            f"row {row_number}: column {name!r} has an amount that is not counted{definition}; {remedy}, "
+            f"or set value_meaning to {entry!r} if it does not belong in the cost or is already in it",
+            [
+                *map(answers.__getitem__, keys),
+                create_meaning_answer("It does not belong in the cost, or is already in it", entry),
+            ],
+            name,
+        )
+
+    def _report_number(self, index: int, row_number: int, is_doubt: bool, findings: Findings) -> None:
+        name, answers = self._table.get_name(index), self._list_answers(index)
+        (findings.add_doubt if is_doubt else findings.add_error)(
+            f"row {row_number}: column {name!r} has an unread number that may change a cost; "
+            f"set value_meaning to {f'{name}:*=count'!r} if it does not, or as in "
+            f"{f'{name}:NUMBER=skip'!r} for a code. For amounts, add it as a cost_column, with "
+            f"value_meaning {f'{name}=subtract'!r} or {f'{name}=add'!r}",
+            [answers["subtract"], answers["add"], create_dismissal(name)],
+            name,
+        )
