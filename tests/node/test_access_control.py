@@ -88,6 +88,7 @@ def test_each_role_reaches_only_its_operations_and_a_viewer_no_cost(cluster, ses
         "get_input",
         "get_contribution",
         "preview_input",
+        "preview_layout",
         "submit_input",
         "withdraw_input",
     }

@@ -58,6 +58,7 @@ from peermean.errors import (
     RequestQueuedError,
     UnavailableError,
 )
+from peermean.files.layouts import LayoutPreview
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
 from peermean.files.previews import SubmissionPreview, SubmittedLane
 from peermean.files.reports.comparisons import Comparison
@@ -223,6 +224,13 @@ class Client(InputConnection):
         return self._request_document(
             SubmissionPreview, "POST", f"/v1/sessions/{session_id}/preview", _read_source(file), query=query
         )
+
+    def preview_layout(
+        self, session_id: str, file: FileSource, options: ReadOptions = DEFAULT_OPTIONS
+    ) -> LayoutPreview:
+        """Return each column's role and the open questions. The session's ranges are not checked."""
+        path, query = f"/v1/sessions/{session_id}/input/layout", options.query_parameters
+        return self._request_document(LayoutPreview, "POST", path, _read_source(file), query=query)
 
     def get_terms(self, session_id: str, lists_all: bool = False) -> TermsReview:
         """Return what differs from the topic's session that this member last submitted to, or every term."""

@@ -1,5 +1,6 @@
 """The operations of `ENDPOINTS` for a light member, in its app and in the process of a command."""
 
+from functools import partial
 from importlib.metadata import version
 
 import msgspec
@@ -10,6 +11,8 @@ from peermean.api.input_headers import InputHeaders
 from peermean.api.proposals import ProposalRequest
 from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError
 from peermean.files.costs.approved_terms import Upload
+from peermean.files.costs.file_records import SavedOptionStore
+from peermean.files.review.preview import preview_layout
 from peermean.light.automatic_inputs import AutomaticLightSessions
 from peermean.light.process import LightProcess
 from peermean.light.rotation import propose_rotation
@@ -56,6 +59,13 @@ class LightHandlers(MemberHandlers):
             neighbors={},
             is_light=True,
         )
+
+    async def preview_layout(self, request: Request) -> object:
+        options = request.parse_submission_query()[0]
+        spec = await self._sessions.fetch_spec(request.session_id)
+        saved = SavedOptionStore(self._process.store).read_saved_options(spec.topic)
+        async with request.receive_upload() as data:
+            return await self._sessions.run_isolated(partial(preview_layout, data, spec, options, saved))
 
     async def preview_input(self, request: Request) -> object:
         options, allow_repeat = request.parse_submission_query()

@@ -9,6 +9,7 @@ import msgspec
 from peermean.api import documents, passes, proposals, terms
 from peermean.api.monitoring import AlertList, LinkedMemberList
 from peermean.errors import InvalidInputError
+from peermean.files.layouts import LayoutPreview
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.files.reports.comparisons import Comparison
@@ -140,6 +141,15 @@ ENDPOINTS = (
         "approve_terms",
         "Approve the session's ranges and markets for every later input to it.",
         (terms.TermsReview,),
+    ),
+    Endpoint(
+        "POST",
+        f"{_SESSION}/input/layout",
+        "preview_layout",
+        "How a file's columns and rows are read, and the questions that remain. It stores nothing.",
+        (LayoutPreview,),
+        _SPREADSHEETS,
+        (ReadOptions,),
     ),
     Endpoint(
         "POST",

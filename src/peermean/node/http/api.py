@@ -108,6 +108,11 @@ class _Handlers(MemberHandlers):
             )
         return CreatedSession(session_id)
 
+    async def preview_layout(self, request: ServerRequest) -> object:
+        options, spec = request.parse_submission_query()[0], self._sessions.get_spec(request.session_id)
+        async with request.receive_upload() as data:
+            return await self._sessions.uploads.preview_layout(data, spec, options)
+
     async def preview_input(self, request: ServerRequest) -> object:
         options, allow_repeat = request.parse_submission_query()
         async with request.receive_upload() as data:

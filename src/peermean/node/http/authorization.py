@@ -14,6 +14,7 @@ TOKEN_KEY = web.RequestKey("token", TokenInfo)
 
 _COST_OPERATIONS = {
     "preview_input",
+    "preview_layout",
     "submit_input",
     "withdraw_input",
     "get_input",
@@ -44,7 +45,11 @@ _VIEWER_OPERATIONS = {
     "list_schedules",
     "list_sessions",
 }
-_AUDIT_EVENTS = {"preview_input": "file previewed", "approve_terms": "terms approved"}
+_AUDIT_EVENTS = {
+    "preview_input": "file previewed",
+    "preview_layout": "file previewed",
+    "approve_terms": "terms approved",
+}
 
 audit_logger = logging.getLogger("peermean.audit")
 audit_logger.setLevel(logging.INFO)  # It does not depend on `log_level`.
