@@ -8,6 +8,7 @@ from functools import cached_property
 import msgspec
 
 from peermean.cluster.plan import LOOPBACK_HOST, ClusterPlan, create_plan
+from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.slots import MANIFEST_ROLE
 from peermean.testing.cheaters import ORGANIZER_STRATEGY
@@ -21,6 +22,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     nodes: int = 24
     degree: int = 8
     seed: int = 1
+    protocol_version: int = NEWEST_PROTOCOL_VERSION
     hosts: tuple[str, ...] = (LOOPBACK_HOST,)
     first_port: int = 12000
     cheater_share: float = 0.02
@@ -71,6 +73,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, dict=True):
             self.hosts,
             first_port=self.first_port,
             organizer_count=self.cheating_organizer + bool(self.cheating_waves),
+            protocol_version=self.protocol_version,
         )
         plan = msgspec.structs.replace(plan, shares_rosters=not self.amendments)
         _place_cheating_leaders(plan, self.leader_strategies)

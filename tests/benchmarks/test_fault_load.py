@@ -436,14 +436,19 @@ def test_help_lists_the_leader_strategies():
 
 
 def test_cheating_leaders_lead_early_slots():
-    plan = Settings(nodes=200, leader_strategies=("forging-coordinator", "refusing-coordinator")).plan
+    strategies = "forging-coordinator", "refusing-coordinator"
+    plan = Settings(nodes=200, protocol_version=6, leader_strategies=strategies).plan
     assert plan.strategies[get_slot_leader(plan.roster, 1, "manifest")] == "forging-coordinator"
     assert plan.strategies[get_slot_leader(plan.roster, 3, "manifest")] == "refusing-coordinator"
 
 
 def test_cheaters_that_exclude_every_leader_are_moved():
-    settings = Settings(first_port=18529)
-    plan, initial_plan = settings.plan, Settings(first_port=18529, leader_strategies=()).plan
+    """The port and the protocol version determine a graph in which they do."""
+    settings = Settings(first_port=18529, protocol_version=6)
+    plan, initial_plan = (
+        settings.plan,
+        Settings(first_port=18529, protocol_version=6, leader_strategies=()).plan,
+    )
     assert not initial_plan.strategies.items() <= plan.strategies.items()
     assert sorted(plan.strategies.values()) == ["drift", "equivocating-organizer", "equivocating-proposer"]
     assert plan.strategies[settings.cheating_organizer] == "equivocating-organizer"

@@ -27,8 +27,10 @@ TIMEOUT_SECONDS = 120
 
 
 @contextlib.contextmanager
-def run_cluster(directory, prepare=lambda cluster: None, node_count=MEMBER_COUNT, cheaters=None):
-    cluster = create_cluster(directory, create_plan(node_count, cheaters=cheaters, seed=1))
+def run_cluster(
+    directory, prepare=lambda cluster: None, node_count=MEMBER_COUNT, cheaters=None, **plan_options
+):
+    cluster = create_cluster(directory, create_plan(node_count, cheaters=cheaters, seed=1, **plan_options))
     prepare(cluster)
     try:
         cluster.start()

@@ -11,6 +11,7 @@ import pytest
 
 from peermean.crypto.field import encode_vector
 from peermean.errors import InvalidInputError
+from peermean.membership.protocols import PROTOCOLS
 from peermean.statistics.layout import build_layout
 from peermean.statistics.submission import Submission
 from peermean.storage.backup import back_up_database
@@ -50,11 +51,12 @@ def read_records(node):
             return {(path, copy.read(key)) for key in copy.list_keys()}
 
 
-def test_costs_occur_only_in_the_state_directory_of_their_owner(tmp_path):
+@pytest.mark.parametrize("protocol", PROTOCOLS.values(), ids=PROTOCOLS)
+def test_costs_occur_only_in_the_state_directory_of_their_owner(tmp_path, protocol):
     lanes = [
         {"lane": f"lane-{index}", "min": MAX_COST // 1000, "max": MAX_COST} for index in range(LANE_COUNT)
     ]
-    with run_cluster(tmp_path) as cluster:
+    with run_cluster(tmp_path, protocol_version=protocol.version) as cluster:
         clients = [node.create_client() for node in cluster.nodes]
         session_id = clients[0].create_session({"topic": "topic", "period": "period", "lanes": lanes})
         for client, costs in zip(clients, COSTS_IN_CENTS.tolist(), strict=True):
@@ -91,6 +93,7 @@ def test_costs_occur_only_in_the_state_directory_of_their_owner(tmp_path):
     assert find_paths([REJECTED_COST.encode()]) == set()
     for node, costs in zip(cluster.nodes, COSTS_IN_CENTS, strict=True):
         paths = find_paths(list_encodings(spec, costs))
-        # The owner's stored submission is the positive control.
-        assert {path.parent for path in paths} == {Path(node.state_directory)}
+        # The owner's unencrypted submission is the positive control.
+        expected_directories = set() if protocol.has_encrypted_store else {Path(node.state_directory)}
+        assert {path.parent for path in paths} == expected_directories
         assert not any(path.stat().st_mode & 0o077 for path in paths)

@@ -19,7 +19,7 @@ from peermean.addresses import LOOPBACK_HOST
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, UnavailableError
 from peermean.membership.identity import Identity
-from peermean.membership.protocols import IMPLIED_PROTOCOL_VERSION, get_protocol
+from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION, get_protocol
 from peermean.membership.roster import Policy, Roster, create_local_roster
 from peermean.testing.cheaters import ORGANIZER_STRATEGIES
 from peermean.testing.placement import place_cheaters
@@ -42,7 +42,7 @@ class ClusterPlan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     organizer_count: int = 1
     """The first nodes are the organizers. Only the last can cheat, with one of `ORGANIZER_STRATEGIES`."""
     light_member_count: int = 0
-    protocol_version: int = IMPLIED_PROTOCOL_VERSION
+    protocol_version: int = NEWEST_PROTOCOL_VERSION
     shares_rosters: bool = True
     """Whether a host's nodes have one roster directory. Otherwise each must learn of a version by itself."""
 
@@ -127,7 +127,7 @@ def create_plan(
     first_port: int | None = None,
     organizer_count: int = 1,
     light_member_count: int = 0,
-    protocol_version: int = IMPLIED_PROTOCOL_VERSION,
+    protocol_version: int = NEWEST_PROTOCOL_VERSION,
 ) -> ClusterPlan:
     """Choose a random seed and free ports, unless they are given. Several hosts must be given the same."""
     if len(hosts) > 1 and (seed is None or first_port is None):
