@@ -13,6 +13,8 @@ from peermean.errors import UnavailableError
 from peermean.membership.roster import Roster
 from peermean.protocol.core.host import LOCK_PREFIX
 from peermean.protocol.core.job_guard import JobGuard
+from peermean.storage.encryption import RecordCipher
+from peermean.store_keys import is_private_record
 
 STORE_FILE_NAME = "light.sqlite3"
 LOCK_TIMEOUT_SECONDS = 60.0
@@ -27,6 +29,8 @@ class LightStore:
 
     def __init__(self, directory: Path, is_stopped: Callable[[], bool] = lambda: False) -> None:
         """Wait for the lock until `LOCK_TIMEOUT_SECONDS` have passed, or `is_stopped` returns True."""
+        self.cipher = RecordCipher()
+        """The process sets it from the key file. A value that it cannot decrypt counts as absent."""
         path = directory / STORE_FILE_NAME
         try:
             create_directory(directory, 0o700)
@@ -47,11 +51,12 @@ class LightStore:
 
     def read(self, key: str) -> bytes | None:
         row = self._connection.execute("SELECT value FROM records WHERE key = ?", (key,)).fetchone()
-        return bytes(row[0]) if row else None
+        return self.cipher.decrypt_value(key, bytes(row[0])) if row else None
 
     def list_keys(self, prefix: str) -> list[str]:
         statement = f"SELECT key FROM records WHERE {_PREFIX_RANGE} ORDER BY key"
-        return [key for (key,) in self._connection.execute(statement, (prefix,))]
+        keys = [key for (key,) in self._connection.execute(statement, (prefix,))]
+        return [key for key in keys if not is_private_record(key) or self.read(key) is not None]
 
     list_recent_keys = list_keys
 
@@ -59,7 +64,8 @@ class LightStore:
         return []
 
     def write(self, key: str, value: bytes) -> None:
-        self._connection.execute("INSERT OR REPLACE INTO records VALUES (?, ?)", (key, value))
+        stored = self.cipher.encrypt_value(key, value)
+        self._connection.execute("INSERT OR REPLACE INTO records VALUES (?, ?)", (key, stored))
 
     def delete_prefix(self, prefix: str) -> None:
         self._connection.execute(f"DELETE FROM records WHERE {_PREFIX_RANGE}", (prefix,))
