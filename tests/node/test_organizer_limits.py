@@ -2,6 +2,7 @@
 
 import time
 from functools import partial
+from pathlib import Path
 
 import pytest
 
@@ -9,10 +10,17 @@ from peermean.errors import ConflictError, InvalidInputError
 from peermean.files.options import ReadOptions
 from peermean.membership.policy import Policy, create_alliance_policy
 from tests.node import test_standing_rules as rules
+from tests.node.support import wait_until
 from tests.node.test_turnout_limits import search_cost
 from tests.open_bugs.clusters import run_members
 
+DAY_SECONDS = 86_400
 FILE = b"lane,cost\nCHI-ATL,1800\n"
+
+
+def configure_rule(cluster):
+    with Path(cluster.nodes[1].config_file).open("a") as file:
+        file.write('\n[[standing_submissions]]\ntopic = "ahead"\nfile = "ahead.csv"\nreuse_file = true\n')
 
 
 @pytest.fixture(scope="module")
@@ -21,14 +29,17 @@ def cluster(tmp_path_factory):
         patch.setattr(
             "peermean.cluster.plan.Policy", partial(Policy, limits=create_alliance_policy({}).limits)
         )
-        with run_members(tmp_path_factory.mktemp("cluster"), protocol_version=7) as (running_cluster, _):
+        with run_members(tmp_path_factory.mktemp("cluster"), protocol_version=7, prepare=configure_rule) as (
+            running_cluster,
+            _,
+        ):
             yield running_cluster
 
 
 def announce_session(cluster, topic, period, name="CHI-ATL", maximum=6000, **fields):
     lanes = [{"lane": name, "min": 400, "max": maximum}, *fields.pop("other_lanes", ())]
-    document = {"topic": topic, "period": period, "lanes": lanes} | fields
-    session_id = cluster.nodes[0].create_client().create_session(document)
+    document = {"topic": topic, "period": period, "lanes": lanes, "closes_at": time.time() + 2 * DAY_SECONDS}
+    session_id = cluster.nodes[0].create_client().create_session(document | fields)
     for node in cluster.nodes[1:]:
         node.create_client().wait_for_announcement(session_id, rules.TIMEOUT_SECONDS)
     return session_id
@@ -72,3 +83,25 @@ def test_organizer_is_told_why_it_cannot_close_early(cluster):
         announce_session(cluster, "short", "2026-01", closes_at=time.time() + 3600)
     with pytest.raises(ConflictError, match="min_open_hours"):
         cluster.nodes[0].create_client().close_session(announce_session(cluster, "short", "2026-01"))
+
+
+def test_standing_rule_does_not_admit_a_session_that_is_announced_ahead(cluster):
+    member = cluster.nodes[1].create_client()
+    first_id, second_id = (
+        announce_session(
+            cluster, "ahead", f"2026-0{number}", closes_at=time.time() + 2 * number * DAY_SECONDS
+        )
+        for number in (1, 2)
+    )
+    rules.write_file(cluster, "ahead", FILE.decode())
+    rules.wait_for_input(member, first_id)
+    wait_until(lambda: member.get_session(second_id).input_state == "pending")
+    cluster.nodes[0].create_client().cancel_session(first_id)
+    rules.wait_for_input(member, second_id)
+    assert member.get_session(second_id).early_submitter is None
+
+
+def test_series_without_deadlines_is_not_announced_ahead(cluster):
+    first_id = announce_session(cluster, "unordered", "2026-01", closes_at=None)
+    with pytest.raises(ConflictError, match=f"{first_id} .* give both a closes_at"):
+        announce_session(cluster, "unordered", "2026-02")

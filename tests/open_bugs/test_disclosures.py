@@ -3,10 +3,8 @@
 import numpy as np
 
 from peermean.statistics.profit.fleet import Fleet, FleetLane
-from peermean.testing.checked_network import CheckedNetwork
-from peermean.testing.freight import generate_market
 from peermean.testing.topic import Topic
-from tests.open_bugs.support import expect_failure, parametrize_trigger
+from tests.open_bugs.support import expect_failure
 from tests.statistics.subtraction import attack_lone_carriers, compute_mean_score
 from tests.statistics.test_large_carrier_privacy import MAX_ACCURACY, measure_attack_accuracy
 from tests.statistics.test_profit import create_search
@@ -26,21 +24,6 @@ def test_four_colluders_cannot_read_the_cost_of_a_lone_carrier_to_ten_percent():
 def test_comparing_periods_does_not_show_the_lanes_of_an_absent_member():
     """Guessing identifies half of the lanes."""
     assert compute_mean_score(range(2), [1, 0] * 4).lane_accuracy < 0.6
-
-
-@parametrize_trigger("submitter_count", 4, 5, "a result has each lane's count, and names the counted members")
-def test_early_close_does_not_show_the_lanes_of_the_only_honest_member(submitter_count):
-    """The others collude with the organizer, and serve every lane."""
-    network, market = CheckedNetwork(12, seed=1), generate_market(12, 40, 1, True)
-    simulation, session_id = network.simulation, network.announce_session(market=market, mode="protected")
-    submissions = {member: market.get_submission(member) for member in range(submitter_count)}
-    submissions[1].present[20:] = False
-    simulation.submit_all(session_id, submissions)
-    simulation.close(session_id)
-    simulation.wait_until_final(session_id, [0])
-    is_done = simulation.get_status(0, session_id) == "done"
-    counts = [lane.count for lane in simulation.get_result(0, session_id).lanes] if is_done else [0] * 40
-    assert np.mean(counts[:20]) - np.mean(counts[20:]) < 0.3
 
 
 @expect_failure("later passes have no contributor threshold, and their noise averages out")

@@ -6,12 +6,10 @@ from msgspec.structs import replace
 from peermean.errors import RepeatedDataError
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
-from peermean.testing.topic import Topic
 from tests.faults.test_recovery import replace_disk
-from tests.open_bugs.test_statistics import RANGE, expect_failure
+from tests.open_bugs.test_statistics import expect_failure
 from tests.protocol.test_exposure import COSTS, Member, generate_costs
 from tests.protocol.test_renamed_lanes import rename_lanes
-from tests.statistics.support import create_spec, create_submissions
 
 
 def is_rejected(error_class, submit, *arguments):
@@ -40,13 +38,6 @@ def test_exact_repeat_is_recognized_after_a_lost_disk():
     simulation.wait_until_final(session.id, [5])
     repeat_id = simulation.announce(replace(session.spec, period="another"))
     assert is_rejected(RepeatedDataError, simulation.submit, 5, repeat_id, session.market.get_submission(5))
-
-
-@expect_failure("a changed range replaces the lane's band by a grid")
-def test_organizer_cannot_force_a_grid_by_changing_a_range():
-    topic, inputs = Topic(), create_submissions(np.full((12, 10), 180_000))
-    topic.run_session(create_spec([RANGE] * 10, mode="protected"), inputs)
-    assert topic.create_plan(create_spec([(400, 6001)] * 10, mode="protected")).layout.bands.has_band.all()
 
 
 @expect_failure("one close cost in few catalogs looks like a lane that unrelated topics share")

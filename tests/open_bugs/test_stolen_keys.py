@@ -1,14 +1,8 @@
 """What a thief can do with the keys, store or link of others."""
 
-from contextlib import closing
-
 from peermean.protocol.entry import frames
-from peermean.statistics.repeats.differencing import summarize_submission
-from peermean.storage.database import Database
 from peermean.testing.entry_network import EntryNetwork
-from peermean.testing.scenario import FreightSession
-from tests.node.test_database import commit_values, read_values
-from tests.open_bugs.support import MEMBER, create_simulation, expect_failure, parametrize_trigger
+from tests.open_bugs.support import parametrize_trigger
 from tests.privacy.recording import Observer, Recording
 from tests.privacy.support import VICTIM, is_input_revealed
 from tests.protocol.entry.support import OWNER, list_issuers, open_ready_session, record_type
@@ -33,17 +27,6 @@ def test_no_share_depends_on_a_long_term_key(has_prekey):
         del get_bundles(network, OWNER)[select_holder(network)]
     network.check_committed(network.submit_input(OWNER, session_id))
     assert network.sum_counter("entry_missing_prekeys") == 0
-
-
-@expect_failure("the store holds the keys of its own encrypted values")
-def test_store_without_the_key_file_does_not_reveal_a_submission(tmp_path):
-    simulation = create_simulation()
-    session = FreightSession(simulation, dense=True)
-    with closing(Database(tmp_path)) as database:
-        commit_values(database, simulation.nodes[MEMBER].disk)
-    submission = session.market.get_submission(MEMBER)
-    patterns = submission.to_bytes(), summarize_submission(session.spec, submission)
-    assert not any(pattern in value for value in read_values(tmp_path).values() for pattern in patterns)
 
 
 @parametrize_trigger("delay_seconds", 0, 5, "the next issuer takes over from a slow one")

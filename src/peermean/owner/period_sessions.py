@@ -5,6 +5,7 @@ late members is refused at its close (journal/bugs/second-session-of-a-period.md
 """
 
 import contextlib
+from collections.abc import Iterable
 
 from peermean.api.documents import SessionInfo
 from peermean.errors import ConflictError, NotFoundError
@@ -13,7 +14,7 @@ from peermean.owner.sessions import MemberSessions
 from peermean.protocol.chain.refusals import compute_min_input_count
 from peermean.protocol.lineage.restrictions import find_restriction
 from peermean.session_rows import SessionFilter
-from peermean.statistics.names import normalize_session_name
+from peermean.statistics.names import normalize_name, normalize_session_name
 from peermean.statistics.spec import SessionSpec
 
 
@@ -31,6 +32,21 @@ def check_period_is_free(sessions: MemberSessions, spec: SessionSpec, latest_ros
                 f"{other.id} of {organizer}. A member counts in only one, and a further one needs "
                 f"{compute_min_input_count(latest_roster, spec)} inputs of other members. Have them submit "
                 "to that session, cancel it first, or set allow_repeat to announce this one anyway"
+            )
+
+
+def check_series_is_ordered(open_sessions: Iterable[SessionInfo], spec: SessionSpec) -> None:
+    """Raise ConflictError if only `closes_at` could order `spec` after its organizer's `open_sessions`.
+
+    Without that order, the first input fixes the bands of `spec` before its predecessor has a result.
+    """
+    for other in open_sessions if spec.mode == "protected" else ():
+        is_same_topic = normalize_name(other.topic) == normalize_name(spec.topic)
+        if is_same_topic and not other.is_cancellation_pending and not (other.closes_at and spec.closes_at):
+            raise ConflictError(
+                f"session {other.id} of topic {other.topic!r} is still open, and its result would center the "
+                "bands of this one. Announce this one after that result, give both a closes_at, or set "
+                "allow_repeat to accept older bands"
             )
 
 

@@ -12,6 +12,7 @@ from peermean.errors import (
     OverloadError,
     UnavailableError,
 )
+from peermean.membership.roster import Roster
 from peermean.node.owner.inputs import (
     PERIOD_CHECK_TIMEOUT_SECONDS,
     PERIOD_POLL_SECONDS,
@@ -20,7 +21,7 @@ from peermean.node.owner.inputs import (
 )
 from peermean.node.runtime.engines import EngineGroup
 from peermean.node.workers.solver_worker import SolverWorker
-from peermean.owner.period_sessions import check_period_is_free
+from peermean.owner.period_sessions import check_period_is_free, check_series_is_ordered
 from peermean.protocol.chain.announcement_throttle import HISTORY_SECONDS
 from peermean.protocol.sessions.deadlines import ENFORCED_OPEN_SHARE, compute_min_open_seconds
 from peermean.protocol.sessions.replication import REPLICA_COUNT
@@ -88,7 +89,7 @@ class SessionService(InputService):
             if not owner.has_announced(spec):  # A repeated announcement stays idempotent.
                 _check_close_time(spec, compute_min_open_seconds(version.roster, spec) * is_manual)
                 if is_manual and not allow_repeat:
-                    check_period_is_free(self, spec, self._engines.latest_roster or version.roster)
+                    self._check_open_sessions(spec, self._engines.latest_roster or version.roster)
             check_current()
             self._engines.scheduler.wake()
             try:
@@ -115,6 +116,15 @@ class SessionService(InputService):
         owner.cancel_session(session_id)
         await self._wait_until_replicated(session_id, "cancellation")
         owner.cancel_session(session_id)  # It raises ConflictError if the result has won meanwhile.
+
+    def _check_open_sessions(self, spec: SessionSpec, roster: Roster) -> None:
+        check_period_is_free(self, spec, roster)
+        if compute_min_open_seconds(roster, spec):
+            own_state = "open", self._engines.own_name
+            sessions = self.list_unfinished_sessions()
+            check_series_is_ordered(
+                (item for item in sessions if (item.status, item.organizer) == own_state), spec
+            )
 
     async def _wait_until_replicated(self, session_id: str, request_name: str) -> None:
         """Wait until the organizer's request is durable here and at an honest neighbor."""

@@ -120,12 +120,20 @@ class SlotRules:
         return sorted(self._iterate_ready_sessions(), key=assign_rank)[:MAX_SESSION_COUNT]
 
     def list_deferred_sessions(self) -> list[bytes]:
-        """Return the sessions that are not admitted unless a member requests that, or another one ends."""
+        """Return the sessions that are not admitted unless a member requests that, or another one ends.
+
+        No request admits one that awaits its predecessor, so those are omitted.
+        """
         records = self._list_admissible_sessions()
         due_ids = {
             record.session_id for record in self._select_due_sessions(records, self._requests.requests)
         }
-        return [record.session_id for record in records if record.session_id not in due_ids]
+        return [
+            record.session_id
+            for record in records
+            if record.session_id not in due_ids
+            and not self._eligibility.find_awaited_session(self._roster, record)
+        ]
 
     def list_cancelled_sessions(self) -> list[bytes]:
         cancellations = self._eligibility.list_cancellations(self.admissions)
