@@ -37,4 +37,4 @@ The vector's length would be the exact measure, but it depends on the history, w
 
 ## What remains
 
-- One member can still fix an old history for a whole series, by submitting early to each session. It is named, but not stopped. A standing submission that matches a session does the same.
+- Without [`min_open_hours`](organizer-limits.md#the-series), one member can still fix an old history for a whole series, by submitting early to each session. It is named, but not stopped. A standing submission that matches a session does the same.

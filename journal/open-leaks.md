@@ -1,6 +1,6 @@
 # Leaks that stay open
 
-For each leak, this says whether no fix exists, an attempt has failed, or a fix was not built. The arguments are model-made. Each leak keeps its expected failure.
+For each leak, this says whether no fix exists, an attempt has failed, or a fix was not built. The arguments are model-made. Each leak keeps its expected failure, except for the ranges, K74 and K75, which [a new alliance's policy](organizer-limits.md) now limits, and [K81](store-encryption.md).
 [thin-lanes.md](thin-lanes.md) has the comparison of periods, and [distant-volumes.md](bugs/distant-volumes.md) the largest carriers on a grid.
 
 ## Ranges show a cost's power of two: the fix costs too much

@@ -1,6 +1,6 @@
-# A standing rule fixed the bands of a whole series (open)
+# A standing rule fixed the bands of a whole series
 
-**The fix below, 9db4155e and 39497af7, is reverted.** The last section says why.
+**The fix below, 9db4155e and 39497af7, is reverted.** The last section says why. [The policy's `min_open_hours`](../organizer-limits.md#the-series) has replaced it.
 
 - **Found by** the design of [the admission](../admission.md), as a limit.
 - **Symptom.** An organizer announced three periods ahead. One member's rule submitted to all three within seconds, so none had a history.
@@ -9,7 +9,7 @@
   The wait depends on no data of the member, so it shows the organizer nothing.
 - **A fault of the first version,** found by reading it. It also waited during the session's period, after which a week-to-date export no longer has the rows. A rule with `date_column` or `{period}` now waits only for a calendar period that has not begun.
   Its session can therefore lack the results of the sessions that are still open when the period begins, typically one.
-- **Test.** `tests/open_bugs/test_standing_series.py`, an expected failure.
+- **Test.** `tests/node/test_organizer_limits.py`.
 - **Cost.** The node must run at some time between the two deadlines, as if the session had been announced then. `node status` lists it as pending. If the organizer closes the later session first and nobody has submitted by hand, it is refused.
 
 ## What stays open

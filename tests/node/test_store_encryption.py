@@ -6,6 +6,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from peermean.api.config import load_config
+from peermean.client import Client
+from peermean.light.store import STORE_FILE_NAME
 from peermean.membership.identity import Identity
 from peermean.storage.archive_file import ArchivedValue
 from peermean.storage.database import Database
@@ -100,3 +103,18 @@ def test_values_follow_the_key_file_and_survive_a_wrong_one(tmp_path, is_archive
     )
     for successor in (identity.generate_successor(), Identity.generate("acme").add_retired_keys(identity)):
         assert run_with_store(tmp_path, successor, read_values) == (plain_values | values, [])
+
+
+@pytest.mark.parametrize("protocol_version", [6, 7])
+def test_light_store_reveals_costs_only_while_release_0_6_0_must_read_it(tmp_path, protocol_version):
+    lanes = [{"lane": name, "min": 400, "max": 6000} for name in COSTS]
+    with run_members(tmp_path, protocol_version=protocol_version, light_member_count=1) as (cluster, clients):
+        session_id = clients[0].create_session({"topic": "van", "period": "2026-01", "lanes": lanes})
+        config_file = Path(cluster.light_members[0].config_file)
+        with Client.from_config(config_file) as member:
+            member.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+            member.submit_file(session_id, FILE)
+        stored = (load_config(config_file).state_directory / STORE_FILE_NAME).read_bytes()
+        assert has_cost(stored) == (protocol_version == 6)
+        with Client.from_config(config_file) as member:
+            assert {lane.lane: lane.cost for lane in member.get_input(session_id)} == COSTS

@@ -5,6 +5,7 @@ import pytest
 
 from peermean.errors import ConflictError
 from peermean.membership.policy import OrganizerLimits
+from peermean.protocol.core.frames import JointClose, encode
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.freight import generate_market
 from tests.open_bugs.support import set_policy
@@ -126,3 +127,30 @@ def test_cancellation_releases_the_next_session_of_a_series(monkeypatch):
     network.get_engine(0).owner.cancel_session(first_id)
     network.commit_inputs(second_id, MEMBERS)
     assert {network.get_status(member, second_id).input_state for member in MEMBERS} == {"committed"}
+
+
+def test_joint_close_with_an_older_session_does_not_close_a_new_one(monkeypatch):
+    """Every member forwards the frame for the older session, which attests nothing about the new one."""
+    network = create_network(monkeypatch)
+    network.commit_inputs(older_id := announce_session(network, topic="older"), MEMBERS)
+    network.simulation.run_for(OPEN_SECONDS)
+    network.commit_inputs(new_id := announce_session(network, topic="new"), range(5))
+    frames = []
+    network.simulation.frame_listeners.append(lambda *frame: frames.append(frame[2]))
+    lifecycle = network.get_engine(0).owner._lifecycle
+    lifecycle.close_session(lifecycle.registry.unfinished[bytes.fromhex(older_id)])
+    sign_close(network, new_id)
+    close = JointClose(bytes.fromhex(older_id), organizer=0, further_ids=(bytes.fromhex(new_id),))
+    assert frames.count(encode(lifecycle._close_flood.sign_close(close))) > len(MEMBERS)
+    assert network.get_status(1, older_id).status == "done"
+    assert {network.get_status(member, new_id).status for member in MEMBERS[1:]} == {"open"}
+
+
+def test_status_says_why_an_input_waits_and_why_a_past_deadline_does_not_apply(monkeypatch):
+    network = create_network(monkeypatch)
+    first_id, second_id = announce_series(network)
+    short_id = announce_session(network, topic="short", closes_at=get_time(network) + 5)
+    network.simulation.run_for(10)
+    assert network.get_status(1, first_id).reason is None
+    assert f"pending until session {first_id}" in network.get_status(1, second_id).reason
+    assert "min_open_hours" in network.get_status(1, short_id).reason

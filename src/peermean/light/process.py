@@ -19,6 +19,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.key_files import adopt_next_key, load_next_identity
 from peermean.membership.roster import Roster
 from peermean.protocol.light.engine import LightEngine
+from peermean.storage.encryption import RecordCipher
 
 T = TypeVar("T")
 _logger = logging.getLogger(__name__)
@@ -33,6 +34,7 @@ class LightProcess:
         """It has the exception of a callback. Once it is done, no callback runs, so nothing commits."""
         self.gateways = Gateways(self.identity, self._receive_segments)
         self.rosters = LightRosters(self.identity.name, config.roster_directory, store, self.gateways)
+        self._update_cipher()
         self._engines: dict[bytes, LightEngine] = {}
         """By roster tag."""
         self._used_tags: set[bytes] = set()
@@ -58,6 +60,7 @@ class LightProcess:
         if next_identity and (identity := adopt_next_key(self._key_file, self.rosters.latest, self.identity)):
             self._set_identity(identity)
             _logger.warning("Your new key is now in effect. Back up %s.", self._key_file)
+        self._update_cipher()
 
     def get_engine(self, roster: Roster) -> LightEngine:
         """Return the started engine of the chain that begins with `roster`."""
@@ -86,8 +89,13 @@ class LightProcess:
                 self._used_tags.remove(tag)
                 del self._engines[tag]
 
+    def _update_cipher(self) -> None:
+        self.store.cipher = RecordCipher(self.identity.store_secrets)
+        self.store.cipher.is_enabled = self.rosters.latest.protocol.has_encrypted_store
+
     def _set_identity(self, identity: Identity) -> None:
         self.identity = identity
+        self._update_cipher()
         self.gateways.set_identity(identity)
         self._used_tags.update(self._engines)
 

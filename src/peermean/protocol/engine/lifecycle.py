@@ -180,12 +180,9 @@ class SessionLifecycle:
                 for record in records_to_close
                 if _get_stored_close(record, close) is None and flood.add_attester(peer, record, close)
             ]
-        elif not close.is_cancellation:
-            records_to_close = [
-                record
-                for record in records_to_close
-                if not self._deadlines.is_close_early(record) or flood.add_attester(peer, record, close)
-            ]
+        if not close.is_cancellation:
+            is_early = partial(self._deadlines.is_close_early, self.catch_up.peer_inventories.values())
+            records_to_close = list(filterfalse(is_early, records_to_close))
         if records_to_close:
             flood.forward_close(close, organizer, peer)
         for record in records_to_close:

@@ -39,6 +39,9 @@ UNKNOWN_INPUT_REASON = (
 _DAMAGED_INPUT_REASON = (
     "this node's copy of its submission was damaged on its disk; what was acknowledged still holds"
 )
+_EXTENDED_REASON = (
+    "the policy's min_open_hours count from the announcement, so it may take inputs even after closes_at"
+)
 _MIGRATION_REASON = "it waits for members to share the inputs that they stored before the upgrade"
 _HALF_OPENED_REASON = (
     "an earlier release had begun to open or cancel it, so a second run could reveal costs or change its "
@@ -136,6 +139,13 @@ class StatusBuilder:
             state = chain.sessions.states.get(record.session_id)
             if state and state.admission.slot_number <= chain.abstentions.unwritable_slot_number:
                 reason = UNWRITABLE_REASON
+            elif not state and (awaited := chain.eligibility.find_awaited_session(self._roster, record)):
+                reason = (
+                    f"its inputs stay pending until session {awaited.session_id.hex()} has ended, whose "
+                    "result centers its bands"
+                )
+            elif record.closes_at is not None and record.closes_at < record.earliest_close_at:
+                reason = _EXTENDED_REASON
         return SessionStatus(
             record.session_id.hex(),
             record.topic,

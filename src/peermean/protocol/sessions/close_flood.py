@@ -5,7 +5,7 @@ Every member verifies and forwards each frame. So an organizer signs the closes 
 
 A close or cancellation under a key that the organizer has replaced may be a thief's. A member takes it only
 from F + 1 neighbors, of which an honest one has taken it before the replacement. The organizer signs it again
-with its newest key, in case it has reached fewer. A close that `deadlines` finds early needs F + 1 too.
+with its newest key, in case it has reached fewer.
 """
 
 from peermean.membership.roster import FAULT_BOUND
@@ -27,7 +27,7 @@ class CloseFlood:
         self._registry = registry
         self._held_ids: dict[bytes, None] = {}
         self._attesters: dict[tuple[bytes, bool], set[int]] = {}
-        """Per session ID and `is_cancellation`, the neighbors that have sent an early or replaced one."""
+        """Per session ID and `is_cancellation`, the neighbors that have sent one under a replaced key."""
 
     def sign_close(self, unsigned: Close) -> Close:
         services = self._services
@@ -41,7 +41,7 @@ class CloseFlood:
         )
 
     def add_attester(self, peer: int, record: SessionRecord, close: Close) -> bool:
-        """Record that `peer` has taken `close`, and return whether an honest neighbor has."""
+        """Record that `peer` has `close` under a replaced key, and return whether an honest neighbor has."""
         attesters = self._attesters.setdefault((record.session_id, close.is_cancellation), set())
         attesters.update({peer}.intersection(self._services.neighbors))
         return len(attesters) > FAULT_BOUND

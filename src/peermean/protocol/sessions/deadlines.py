@@ -11,8 +11,8 @@ that knows a session as closed reports it as due, so that slow neighbors follow.
 Under the policy's `min_open_hours`, an organizer cannot choose who is counted by its timing:
 
 - A session stays open for that long from its arrival at each member, even if `closes_at` is sooner.
-- Before that time or `closes_at`, a member takes a signed close only from F + 1 neighbors. An honest one of
-  them has reached the time, so a member that was off at the announcement does not delay the session.
+- Before that time or `closes_at`, a member takes a signed close only once F + 1 neighbors list it. An honest
+  one has reached the time, so a member that was off at the announcement does not delay the session.
 """
 
 from collections import Counter
@@ -98,8 +98,13 @@ class Deadlines:
             and not (self._is_past(record) or record.is_closed)
         )
 
-    def is_close_early(self, record: SessionRecord) -> bool:
-        return not record.is_closed and self._host.get_unix_seconds() < compute_earliest_close(record)
+    def is_close_early(self, inventories: Iterable[Inventory], record: SessionRecord) -> bool:
+        """A forwarded `JointClose` attests nothing, because its sender may have taken only a part of it."""
+        return (
+            not record.is_closed
+            and self._host.get_unix_seconds() < compute_earliest_close(record)
+            and sum(record.session_id in item.closed_ids for item in inventories) <= FAULT_BOUND
+        )
 
     def is_due(self, record: SessionRecord) -> bool:
         return self._due_counts[record.session_id] + self._is_past(record) >= self._get_majority_count()
