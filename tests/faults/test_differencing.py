@@ -92,8 +92,8 @@ def test_pending_input_releases_its_lock_only_once_its_exclusion_is_final(simula
         lambda source, _, data: source == MEMBER and describe_frame(data).type_name == "Register"
     )
     call = simulation.start_submission(MEMBER, session.id, session.market.get_submission(MEMBER))
-    simulation.run_until(lambda: call.has_ended)
-    assert "is pending" in str(call.error)
+    simulation.run_until(lambda: call.has_ended, 200)
+    assert "is stored and queued" in str(call.error)
     simulation.partition([MEMBER], others)
     session.close()
     assert session.list_counted(session.wait_for_result(others)) == others

@@ -21,7 +21,7 @@ def test_lost_session_keeps_a_pending_correction_and_no_withdrawn_input(mode):
         network.withdraw_input(WITHDRAWING_MEMBER, session_id),
     ]
     for call in calls:
-        with pytest.raises(UnavailableError, match="is pending"):
+        with pytest.raises(UnavailableError, match=r"is pending|is stored and queued"):
             network.wait_for_acknowledgement(call)
     lose_disks(network, range(10, 12))
     assert network.wait_for_result(session_id) == []

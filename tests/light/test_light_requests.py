@@ -10,7 +10,7 @@ import pytest
 from peermean.api.config import load_config
 from peermean.api.documents import SUBMISSION_MEDIA_TYPE
 from peermean.client import Client, SubmissionsError, WaitTimeoutError
-from peermean.errors import ConflictError, InvalidInputError
+from peermean.errors import ConflictError, InvalidInputError, RequestQueuedError
 from peermean.light.listing import SessionLister
 from peermean.light.process import LightProcess
 from peermean.light.sessions import LightSessions
@@ -44,14 +44,15 @@ def get_contributed_cost(client, session_id):
 
 
 def close_during_submission(cluster, patch, session_id):
-    """Let `session_id` end once its file is prepared, so that the next file's preparation finishes it."""
-    wait_until_ready = LightSessions._wait_until_ready
+    """Let `session_id` end once its file is prepared, and let the command learn that before it stores any."""
+    open_sessions = LightSessions._open_sessions
 
-    async def wait_and_close(sessions, light_engine):
-        await wait_until_ready(sessions, light_engine)
+    async def open_and_close(sessions, items):
+        await open_sessions(sessions, items)
         close_session(cluster, session_id)
+        await sessions._find_session(session_id)
 
-    patch.setattr(LightSessions, "_wait_until_ready", wait_and_close)
+    patch.setattr(LightSessions, "_open_sessions", open_and_close)
 
 
 def test_session_that_ends_while_other_files_are_prepared_keeps_its_counted_input(
@@ -69,10 +70,14 @@ def test_session_that_ends_while_other_files_are_prepared_keeps_its_counted_inpu
 def test_stored_request_to_a_finished_session_is_undone(cluster, client, monkeypatch):
     ended_id, open_id = open_session(cluster, "stored late"), open_session(cluster, "stored in time")
     client.submit_file(ended_id, create_file(330))
-    with monkeypatch.context() as patch:  # Release 0.5.0 stored the request, and crashed at its timeout.
+    with monkeypatch.context() as patch:  # Release 0.5.0 stored the request, and crashed at its end.
         close_during_submission(cluster, patch, ended_id)
         patch.setattr(engine, "_check_unfinished", lambda record: None)
-        patch.setattr("peermean.protocol.chain.inputs.INPUT_CALL_SECONDS", 3)
+        patch.setattr(
+            InputQueue,
+            "_describe_new_request",
+            lambda _, record, *arguments: setattr(record, "latest_request", None),
+        )
         patch.setattr(InputQueue, "_conclude_request", lambda _, key, record, **options: {}[key])
         with pytest.raises(KeyError):
             client.submit_files({ended_id: create_file(440), open_id: create_file(550)})
@@ -175,3 +180,41 @@ def test_restored_copy_reports_only_what_the_holders_confirm(cluster, tmp_path):
         with pause_nodes(cluster.nodes[-5:]):
             assert client.get_session(missed_id).input_state == "pending"
         assert client.get_session(missed_id).input_state == "committed"
+
+
+def test_next_command_sends_a_request_that_was_only_stored(cluster, client, tmp_path):
+    session_id, file = open_session(cluster, "stored only"), tmp_path / "März.csv"
+    file.write_bytes(create_file(710))
+    with pytest.raises(RequestQueuedError, match="peermean session status"):
+        client.submit_file(session_id, file, wait_seconds=0)
+    session = client.get_session(session_id)
+    assert (session.input_state, session.latest_request) == ("committed", session.committed_request)
+    assert session.latest_request.file_name == file.name
+    close_session(cluster, session_id)
+    assert get_contributed_cost(client, session_id) == 710
+
+
+def test_stored_correction_is_dropped_if_the_next_command_follows_the_close(cluster, client):
+    session_id = open_session(cluster, "stored too long")
+    client.submit_file(session_id, create_file(720))
+    with pytest.raises(RequestQueuedError):
+        client.submit_file(session_id, create_file(730), wait_seconds=0)
+    close_session(cluster, session_id)
+    session = client.get_session(session_id)
+    assert (session.latest_request.state, session.committed_request.kind) == ("dropped", "submission")
+    assert get_contributed_cost(client, session_id) == 720
+
+
+def test_queued_request_of_a_restored_copy_does_not_undo_a_later_withdrawal(cluster, tmp_path):
+    config_file = Path(cluster.light_members[2].config_file)
+    state_directory, session_id = load_config(config_file).state_directory, open_session(cluster, "stale")
+    with Client.from_config(config_file) as client:
+        with pytest.raises(RequestQueuedError):
+            client.submit_file(session_id, create_file(740), wait_seconds=0)
+        shutil.copytree(state_directory, tmp_path / "backup")
+        client.withdraw_input(session_id)
+        shutil.rmtree(state_directory)
+        shutil.copytree(tmp_path / "backup", state_directory)
+        assert client.get_session(session_id).latest_request.state == "replaced"
+        close_session(cluster, session_id)
+        assert client.get_session(session_id).is_counted is False

@@ -157,7 +157,7 @@ def test_requests_hold_after_all_nodes_are_killed(cluster, clients):
     assert_requests_hold(clients[0], session_ids)
 
 
-def test_request_without_a_quorum_is_pending_and_gets_503(cluster, clients):
+def test_request_without_a_quorum_gets_503_and_commits_once_the_nodes_return(cluster, clients):
     client, session_id = clients[-1], open_session(clients, "no quorum")
 
     def run_own_command(*arguments):
@@ -170,13 +170,13 @@ def test_request_without_a_quorum_is_pending_and_gets_503(cluster, clients):
         future = executor.submit(submit_cost, client, session_id, CORRECTED_COST)
         wait_until(lambda: client.get_node().pending_inputs == [session_id])
         assert client.get_metrics()["peermean_pending_inputs"] == 1
-        assert "keep the node running" in run_own_command("session", "status", session_id)
+        assert "do not switch off" in run_own_command("session", "status", session_id)
         assert "pending" in run_own_command("session", "list", "--topic", "no quorum")
         assert f"pending in {session_id[:12]}" in run_own_command("node", "status")
         with pytest.raises(WaitTimeoutError, match="the input is pending"):
             client.wait_for_input(session_id, 0.1)
-        with pytest.raises(UnavailableError, match="is unchanged"):
+        with pytest.raises(UnavailableError, match=r"stored and queued.*unreachable.*nothing more"):
             future.result()
     assert client.wait_for_input(session_id, TIMEOUT_SECONDS).input_state == "committed"
-    assert [lane.cost for lane in client.get_input(session_id)] == [FIRST_COST]
-    assert finish_session(clients[0], session_id) == EXPECTED_LANES["submission"]
+    assert [lane.cost for lane in client.get_input(session_id)] == [CORRECTED_COST]
+    assert finish_session(clients[0], session_id) == EXPECTED_LANES["correction"]

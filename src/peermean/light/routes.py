@@ -35,6 +35,7 @@ _INPUT_OPERATIONS = ("submit_input", "withdraw_input")
 _STATUS_OPERATIONS = ("get_session", "list_sessions")
 
 T = TypeVar("T")
+_Operation = Callable[[LightProcess, AutomaticLightSessions], Awaitable[T]]
 
 
 class _LocalRequest(Request):
@@ -141,23 +142,30 @@ class LightTransport(httpx.BaseTransport, httpx.AsyncBaseTransport):
                 return result
             result = self._run_operation(handle_request, timeout_seconds)
             is_status = operation in _STATUS_OPERATIONS and not request.url.params.get("id_prefix")
-            if is_status and self._resume_requests(upload_seconds):
-                return self._run_operation(handle_request, timeout_seconds)
-            return result
+            return (is_status and self._resume_requests(upload_seconds, handle_request)) or result
         except TimeoutError as error:
             raise UnavailableError("the light member's request has timed out; retry") from error
 
-    def _resume_requests(self, timeout_seconds: float | None) -> bool:
-        """Return whether there were any. A failure leaves them in the queue."""
+    def _resume_requests(
+        self, timeout_seconds: float | None, read_status: _Operation[object] | None = None
+    ) -> object:
+        """Return the result of `read_status` afterward, or None if nothing was queued or the attempt failed.
+
+        Only the process that has driven a request knows why it is blocked.
+        """
+
+        async def resume_and_read(process: LightProcess, sessions: AutomaticLightSessions) -> object:
+            await sessions.resume_requests()
+            return await read_status(process, sessions) if read_status else None
+
         if self._has_queued_requests:
             with suppress(TimeoutError, PeermeanError):
-                self._run_operation(lambda _, sessions: sessions.resume_requests(), timeout_seconds)
-                return True
-        return False
+                return self._run_operation(resume_and_read, timeout_seconds)
+        return None
 
     def _run_operation(
         self,
-        operation: Callable[[LightProcess, AutomaticLightSessions], Awaitable[T]],
+        operation: _Operation[T],
         timeout_seconds: float | None = None,
     ) -> T:
         async def run_with_progress(process: LightProcess) -> T:

@@ -46,9 +46,9 @@ from peermean.statistics.submission import Submission
 
 MAX_CONCURRENT_QUERY_COUNT = 3
 """A gateway drops a member's further queries while it has four."""
-MAX_ADMISSION_WAIT_SECONDS = 3 * PROPAGATION_SECONDS
-"""For a request that an earlier call has left in the queue."""
 _POLL_SECONDS = 0.2
+_POLL_SHARE = 0.1
+"""Of the time that a call has waited."""
 _NO_HEADERS = InputHeaders()
 
 T = TypeVar("T")
@@ -133,7 +133,7 @@ class LightSessions(LightSessionQueries):
         return {upload.session_id: results[upload.session_id] for upload in uploads}
 
     async def resume_requests(self) -> None:
-        """Drive the stored requests, until each has ended, is blocked or lacks its admission."""
+        """Drive the stored requests, until each has ended or is blocked."""
         await self._check_state_copies()
         sessions, session_ids = [], self._list_queued_sessions()
         for key, found in zip(
@@ -147,11 +147,11 @@ class LightSessions(LightSessionQueries):
                 found.engine.resume_requests()
                 if found.info.status == "running":  # Its holders would refuse its whole batch.
                     found.engine.inputs.abandon_request(found.record.session_id, WriteResult.CLOSED)
-        await self._open_sessions([item for item in sessions if _is_advancing(item)])
-        deadline_seconds = time.monotonic() + MAX_ADMISSION_WAIT_SECONDS
+        sessions = [item for item in sessions if not item.engine.inputs.is_settled(item.record.session_id)]
+        await self._open_sessions(sessions)
+        for session in filterfalse(_is_admitted, sessions):
+            session.engine.request_admission(session.record)
         while sessions := [item for item in sessions if _is_advancing(item)]:
-            if time.monotonic() > deadline_seconds and not any(map(_is_admitted, sessions)):
-                break
             await asyncio.sleep(_POLL_SECONDS)
             await asyncio.gather(*map(self._follow_request, sessions))
         await self.wait_until_durable()
@@ -395,8 +395,10 @@ class LightSessions(LightSessionQueries):
         self._requests.record_start(session.info.id, start_time)
         for listener in self.manual_request_listeners:
             listener(session.info.id, session.record.has_input)
-        while not (await asyncio.wait([verdict], timeout=_POLL_SECONDS))[0]:
+        started_at_seconds, poll_seconds = time.monotonic(), _POLL_SECONDS
+        while not (await asyncio.wait([verdict], timeout=poll_seconds))[0]:
             await self._follow_request(session)
+            poll_seconds = max(_POLL_SECONDS, _POLL_SHARE * (time.monotonic() - started_at_seconds))
         error = verdict.result()
         if isinstance(error, RequestQueuedError) and wait_seconds is None:
             await self._run_queries(

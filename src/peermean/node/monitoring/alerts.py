@@ -26,6 +26,9 @@ MAX_FAILURE_COUNT = 4096
 STANDING_FAILURE_REASON = "the standing submission has failed; `peermean node status` shows why"
 _REQUEST_FAILURE_REASON = "the latest submission or withdrawal has failed; its response had the cause"
 _EMPTY_INPUT_REASON = "the result has none of this member's costs, because its standing input had no lanes"
+_DROPPED_REQUEST_REASON = (
+    "the session closed before the latest correction or withdrawal was committed, so an earlier input counts"
+)
 _UNREPLACED_REASON = (
     "the session was refused for lost disks while this node, its organizer, had lost its own; "
     "if it was still open, announce it again yourself"
@@ -80,7 +83,9 @@ class AlertMonitor:
             for kind, reason in self._list_conditions(session)
         ]
         for session in self._list_uncounted_sessions():
-            if session.is_counted:
+            if session.is_counted and _has_dropped_request(session):
+                alerts.append(_create_alert(session, "not_counted", _DROPPED_REQUEST_REASON))
+            elif session.is_counted:
                 alerts.append(_create_alert(session, "not_counted", _EMPTY_INPUT_REASON))
             elif session.status == "done":
                 reason = f"the result omits this member: {session.exclusion_reason}"
@@ -167,7 +172,11 @@ class AlertMonitor:
             session = self._sessions.get_session(row.id.hex())
             is_uncounted = session.is_counted is False or session.reason == LOST_SESSION_REASON
             is_omitted = is_uncounted and (self._has_request(session) or self._may_have_missed_input(session))
-            if is_omitted or self._has_empty_input(session):
+            if (
+                is_omitted
+                or self._has_empty_input(session)
+                or (session.is_counted and _has_dropped_request(session))
+            ):
                 self._uncounted_sessions[session.id] = session
         self._scanned_until_seconds = now_seconds
         self._uncounted_sessions = {
@@ -176,6 +185,10 @@ class AlertMonitor:
             if (session.finished_at or 0) >= oldest_seconds
         }
         return list(self._uncounted_sessions.values())
+
+
+def _has_dropped_request(session: SessionInfo) -> bool:
+    return session.latest_request is not None and session.latest_request.state == "dropped"
 
 
 def _create_alert(session: SessionInfo, kind: AlertKind, reason: str) -> Alert:

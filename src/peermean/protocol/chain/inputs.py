@@ -20,6 +20,7 @@ import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import filterfalse
 from typing import TypeVar
 
 import msgspec
@@ -28,8 +29,9 @@ from msgspec.structs import replace
 from peermean.crypto.circuit import Witness
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import PeermeanError
+from peermean.protocol.chain.admission import find_awaited_session
 from peermean.protocol.chain.counted_versions import MAX_CANDIDATE_COUNT, Candidates, CountedVersions
-from peermean.protocol.chain.request_delays import RequestDelays
+from peermean.protocol.chain.request_delays import ADMISSION_REASON, Delay, RequestDelays
 from peermean.protocol.chain.request_status import create_error, describe_request
 from peermean.protocol.chain.transitions import (
     REQUEST_TRANSITIONS,
@@ -186,7 +188,8 @@ class InputQueue(Component):
                 self._apply_event(session_id, RequestEvent.REQUESTED)
 
     def handle_round(self) -> None:
-        self._delays.handle_round({key: self._get_request_time(key) for key in self._requests})
+        watched_ids = filterfalse(self._awaits_admission, self._requests)
+        self._delays.handle_round({key: self._get_request_time(key) for key in watched_ids})
         for session_id in list(self._requests):
             self._update_callers(session_id)
             self.advance_request(session_id)
@@ -374,7 +377,7 @@ class InputQueue(Component):
         is_sending = self._entry.submitter.find_session_operation(session_id) is not None
         if not (is_sending or session_id in self._calls):
             return describe_request(request, WriteResult.UNDECIDED)
-        delay = self._delays.find_delay(session_id, self._get_request_time(session_id))
+        delay = self._find_delay(session_id)
         return replace(
             describe_request(request),
             state="sending" if is_sending else "queued",
@@ -383,6 +386,28 @@ class InputQueue(Component):
             progress=self._delays.estimate_progress(session_id),
             may_switch_off=False,
         )
+
+    def _find_delay(self, session_id: bytes) -> Delay:
+        records, requested_at_seconds = self._registry.unfinished, self._get_request_time(session_id)
+        if (
+            session_id in self._calls
+            and session_id in records
+            and session_id not in self._entry.context.sessions
+        ):
+            unix_seconds = self._host.get_unix_seconds()
+            if find_awaited_session(
+                self.services.roster, records.values(), records[session_id], unix_seconds
+            ):
+                return Delay("it waits for the end of the topic's earlier session", is_blocked=True)
+        if self._awaits_admission(session_id):
+            is_late = self.services.clock.get_seconds() - requested_at_seconds > INPUT_CALL_SECONDS
+            return Delay(ADMISSION_REASON, is_blocked=is_late)
+        return self._delays.find_delay(session_id, requested_at_seconds)
+
+    def _awaits_admission(self, session_id: bytes) -> bool:
+        """Return whether only that matters to the request. It can take days, without any probe."""
+        is_unattended = session_id in self._calls and not self._is_attended(session_id)
+        return is_unattended and session_id not in self._entry.context.sessions
 
     def _get_request_time(self, session_id: bytes) -> float:
         return call.requested_at_seconds if (call := self._calls.get(session_id)) else -math.inf
@@ -428,7 +453,7 @@ class InputQueue(Component):
                 self._save_request(session_id)
         if self._host.get_monotonic_seconds() < call.answerable_at_seconds - TIMER_PRECISION_SECONDS:
             return
-        if self._delays.find_delay(session_id, call.requested_at_seconds).is_blocked:
+        if self._find_delay(session_id).is_blocked:
             call.attended_until = -math.inf
             self._end_waits(session_id, [waiter for waiter in call.waiters if not waiter.has_timeout])
 
@@ -437,7 +462,7 @@ class InputQueue(Component):
         for waiter in waiters:
             if (call := self._calls.get(session_id)) and waiter in call.waiters:
                 call.waiters.remove(waiter)
-                reason = self._delays.find_delay(session_id, call.requested_at_seconds).reason
+                reason = self._find_delay(session_id).reason
                 waiter.callback(create_queued_error(session_id.hex(), reason, is_light))
 
     def _start_call(self, session: AdmittedSession, request: _Request) -> None:

@@ -17,6 +17,7 @@ MAX_SILENCE_SECONDS = INPUT_CALL_SECONDS / 2
 """A holder that is silent for longer is unreachable."""
 RECHECK_SECONDS = MAX_SILENCE_SECONDS / 2
 """A request without progress for this long has each holder probed at this interval."""
+ADMISSION_REASON = "it waits for the nodes to admit the session"
 _STAGE_PROGRESS = {Stage.NUMBERED: 0.05, Stage.PREPARING: 0.1, Stage.CERTIFYING: 0.7, Stage.REGISTERING: 0.9}
 
 
@@ -94,7 +95,7 @@ class RequestDelays:
     ) -> str:
         if operation is None:
             if session_id not in self._entry.context.sessions:
-                return "it waits for the nodes to admit the session"
+                return ADMISSION_REASON
             return "it waits for earlier requests" if running else "it waits for the nodes"
         if operation.attempt.stage is Stage.NUMBERED:
             return "it waits for its turn at the node that masks it"
