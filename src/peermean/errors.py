@@ -10,11 +10,7 @@ class InvalidInputError(PeermeanError):
 
 
 class UnsupportedProtocolError(InvalidInputError):
-    """A roster or proposal has the protocol version `version`, which this release does not run."""
-
-    def __init__(self, message: str, version: int = 0) -> None:
-        super().__init__(message)
-        self.version = version
+    """A roster or proposal has a protocol version that this release does not run."""
 
 
 class NotFoundError(PeermeanError):

@@ -1,6 +1,7 @@
 import contextlib
 import json
 import shutil
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from peermean.api.config import load_config, save_config
 from peermean.cli.common import ExitCode
 from peermean.documents import save_document
 from peermean.membership.identity import Identity
+from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION
 from peermean.membership.roster import load_roster
 from peermean.node.runtime.roster_watcher import RosterWatcher
 from tests.cli.support import run_command
@@ -197,3 +199,12 @@ def test_install_copes_with_a_damaged_signature_or_a_second_copy(tmp_path, fault
         save_document(replace(document, approval_signature=document.seed_signature), roster_file)
     run_as("m3", "roster", "install", roster_file.name)
     assert roster_file.read_bytes() == content
+
+
+def test_founders_get_the_newest_protocol_version_unless_they_choose_6():
+    assert load_roster(Path("roster-000001.json")).protocol.version == NEWEST_PROTOCOL_VERSION
+    requests = [f"{name}/{name}.request.json" for name in NAMES]
+    run_command("roster", "draft", "--alliance", "a", "--organizer", "m0", "--protocol-version", 6, *requests)
+    assert "protocol_version" not in json.loads(Path("draft.json").read_text())["policy"]
+    output = run_as("m0", "roster", "amend", "--protocol-version", 6, expected_code=ExitCode.INVALID_INPUT)
+    assert "protocol_version cannot return from 7" in output

@@ -129,9 +129,10 @@ def test_client_reports_gateways_of_another_protocol_version(cluster, monkeypatc
     monkeypatch.setattr("peermean.network.tls.GUEST_PROTOCOL", "peermean-guest/1")
     with (
         Client.from_config(Path(cluster.light_members[0].config_file)) as client,
-        pytest.raises(UnavailableError, match=VERSION_MISMATCH_MESSAGE),
+        pytest.raises(UnavailableError, match=VERSION_MISMATCH_MESSAGE) as failure,
     ):
         client.list_sessions()
+    assert "network" not in str(failure.value)
 
 
 def test_client_passes_paused_gateways_and_keeps_its_locks_after_a_lost_disk(cluster):

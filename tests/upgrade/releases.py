@@ -24,6 +24,12 @@ version = protocols.NEWEST_PROTOCOL_VERSION
 protocols.PROTOCOLS[version + 1] = replace(protocols.PROTOCOLS[version], version=version + 1)
 protocols.NEWEST_PROTOCOL_VERSION = version + 1
 """
+_INCOMPATIBLE_RELEASE_SOURCE = """
+from peermean.network import tls
+
+tls.LINK_PROTOCOL = "peermean/5"
+tls.create_client_context.__defaults__ = (tls.LINK_PROTOCOL,)
+"""
 
 
 @dataclass(frozen=True)
@@ -31,12 +37,15 @@ class Release:
     name: str
     import_paths: tuple[Path, ...] = field(default=(), compare=False)
 
+    def create_environment(self):
+        paths = [*map(str, self.import_paths), os.environ.get("PYTHONPATH")]
+        return os.environ | {"PYTHONPATH": os.pathsep.join(filter(None, paths))}
+
     def run_python(self, *arguments, expected_code=0):
         """With `expected_code` None, accept every exit code."""
-        paths = [*map(str, self.import_paths), os.environ.get("PYTHONPATH")]
         process = subprocess.run(
             [sys.executable, "-P", *map(str, arguments)],
-            env=os.environ | {"PYTHONPATH": os.pathsep.join(filter(None, paths))},
+            env=self.create_environment(),
             capture_output=True,
             text=True,
             timeout=COMMAND_TIMEOUT_SECONDS,
@@ -80,6 +89,15 @@ def install_previous_release():
 
 def install_next_release(directory):
     """Return this checkout with one more protocol version in its table."""
+    return _install_patched_release(directory, _NEXT_RELEASE_SOURCE)
+
+
+def install_incompatible_release(directory):
+    """Return this checkout with the name that the links of release 0.5.0 have."""
+    return _install_patched_release(directory, _INCOMPATIBLE_RELEASE_SOURCE)
+
+
+def _install_patched_release(directory, source):
     directory.mkdir()
-    (directory / "sitecustomize.py").write_text(_NEXT_RELEASE_SOURCE)
-    return Release("next", (directory,))
+    (directory / "sitecustomize.py").write_text(source)
+    return Release(directory.name, (directory,))

@@ -1,15 +1,19 @@
 """Node processes of this checkout among those of the previous release, and of a simulated next one."""
 
+import os
 from contextlib import closing
+from unittest.mock import patch
 
 import httpx
+import pytest
 
 from peermean.cli.common import ExitCode
+from peermean.errors import UnavailableError
 from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION
 from tests.node.support import wait_until
 from tests.upgrade.check_rolling_upgrade import run_upgrade
 from tests.upgrade.mixed_cluster import MixedCluster, Session
-from tests.upgrade.releases import CANDIDATE, install_next_release
+from tests.upgrade.releases import CANDIDATE, install_incompatible_release, install_next_release
 
 NODE_COUNT = 10
 LAGGARD, LIGHT_MEMBER = NODE_COUNT - 1, NODE_COUNT
@@ -70,3 +74,23 @@ def test_node_commands_and_light_member_say_that_this_release_is_outdated(tmp_pa
             session.close()
             session.check_result(members)
         cluster.check_no_blame_or_failure()
+
+
+def test_node_is_not_ready_while_three_neighbors_cannot_connect(tmp_path):
+    release = install_incompatible_release(tmp_path / "incompatible")
+    with closing(MixedCluster(tmp_path / "cluster", CANDIDATE, NODE_COUNT, 0)) as cluster:
+        names, pid = cluster.nodes[0].neighbors[:3], cluster.nodes[0].get_running_pid()
+        cluster.restart_nodes(CANDIDATE, [0])
+        assert cluster.nodes[0].get_running_pid() == pid  # It runs that release already.
+        cluster.processes.stop(names)
+        assert cluster.clients[0].get_health().status == "ready"
+        with (
+            patch.dict(os.environ, release.create_environment()),
+            pytest.raises(UnavailableError, match="not ready"),
+        ):
+            cluster.processes.start(names, timeout_seconds=0)
+        cluster.wait_for_health([0], "starting")
+        assert sum("whoever has the older" in item for item in cluster.clients[0].get_node().warnings) == 3
+        cluster.processes.stop(names)
+        cluster.processes.start(names)
+        cluster.wait_for_health([0])

@@ -161,6 +161,8 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True, dict=True, eq=False
 def create_proposal(roster: Roster, identity: Identity, changes: RosterChanges, created_at: int) -> Proposal:
     """Return the signed proposal of `changes`, with the authority that needs the fewest operators."""
     draft = apply_changes(roster, changes)
+    if "protocol_version" in changes.policy:
+        _check_protocol_version(roster, draft.policy.get_protocol_version())
     validate_draft(draft)  # A setting that is out of range may have no encoding.
     records, policy = roster.draft.map_records(), draft.policy.list_settings()
     readdressed = [item for item in changes.updated if _is_address_change(records[item.name], item)]

@@ -102,6 +102,10 @@ def _validate_board(policy: MembershipPolicy, names: set[str]) -> None:
 
 def verify_draft(draft: RosterDraft, previous: Roster | None = None) -> None:
     """Check `draft` and its members' signatures, and that it can succeed `previous` if that is given."""
+    if previous and draft.policy.get_protocol_version() < previous.protocol.version:
+        raise InvalidInputError(
+            f"protocol_version cannot return from {previous.protocol.version} to a lower one"
+        )
     validate_draft(draft)
     records, old_records = draft.map_records(), previous.draft.map_records() if previous else {}
     changed_records = [member for name, member in records.items() if member is not old_records.get(name)]
@@ -110,10 +114,6 @@ def verify_draft(draft: RosterDraft, previous: Roster | None = None) -> None:
     if previous is None:
         return
     verify_link(draft, previous)
-    if draft.policy.get_protocol_version() < previous.protocol.version:
-        raise InvalidInputError(
-            f"protocol_version cannot return from {previous.protocol.version} to a lower one"
-        )
     if draft.extension is UNSET and previous.draft.extension is not UNSET:
         raise InvalidInputError(f"a roster of format 1 cannot succeed version {previous.version} of format 2")
     if draft.extension and draft.extension.key_generations != compute_key_generations(
