@@ -16,6 +16,8 @@ from peermean.protocol.services import Services
 
 MIN_PROBED_LENGTH = 2**14
 """In elements. For a shorter sharing, the probes would cost more than the offsets."""
+TUNNEL_FACTOR = 4
+"""A light member's probe takes two hops, after an exchange that opens its tunnel."""
 
 
 class _Waiter(NamedTuple):
@@ -50,8 +52,9 @@ class HolderProbes:
             callback()
             return
         self._waiters.append(waiter := _Waiter(shards, callback))
-        clock = self._services.clock
-        clock.call_later(REQUEST_ROUND_TRIPS * clock.round_trip_seconds, partial(self._end_wait, waiter))
+        clock, is_light = self._services.clock, self._services.roster.is_light(self._services.own_index)
+        round_trip_count = REQUEST_ROUND_TRIPS * (TUNNEL_FACTOR if is_light else 1)
+        clock.call_later(round_trip_count * clock.round_trip_seconds, partial(self._end_wait, waiter))
 
     def record_answer(self, holder: int) -> None:
         if holder in self.unanswered_holders:

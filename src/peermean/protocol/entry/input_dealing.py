@@ -9,6 +9,7 @@ from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.entry import InputDealer
 from peermean.crypto.signatures import verify_signature
 from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS
+from peermean.protocol.delivery.receipts import QueueProbe
 from peermean.protocol.entry.certification import Certification
 from peermean.protocol.entry.context import EntryContext
 from peermean.protocol.entry.distribution import Distribution, Distributions
@@ -41,10 +42,19 @@ class InputDealing:
         self._on_receipts = on_receipts
         self._awaited_since_seconds = math.inf
         """When the first request of the issuer's current step left."""
-        context.probes.probe_holders(context.get_shard(scope, Role.INPUT), sum(scope.aligned_lengths))
+        self._request_probe: QueueProbe | None = None
+        """It measures the time in which the mask request and its answer are only queued."""
         self._has_busy_notice = False
         """For the issuer's current step."""
         distributions.busy_listeners[scope.issuer, self.request_id] = self._record_busy_notice
+        self._is_request_due = False
+        shard, length = context.get_shard(scope, Role.INPUT), sum(scope.aligned_lengths)
+        # The offer would overtake the probes in a light member's tunnels, and absent holders get offsets.
+        self._is_probing = context.roster.is_light(scope.owner)
+        if self._is_probing:
+            context.probes.call_when_probed([shard], length, self._end_probing)
+        else:
+            context.probes.probe_holders(shard, length)
 
     @property
     def is_issuer_busy(self) -> bool:
@@ -55,7 +65,8 @@ class InputDealing:
         """Send the requests of the current step, or repeat them."""
         services, issuer = self._context.services, self.scope.issuer
         if self.distribution is None:
-            if self._context.has_prekeys(self.scope, Role.INPUT):
+            self._is_request_due = True
+            if not self._is_probing and self._context.has_prekeys(self.scope, Role.INPUT):
                 self._awaited_since_seconds = min(self._awaited_since_seconds, services.clock.get_seconds())
                 self._context.channel.offer_key(issuer)
                 services.send_frame(issuer, MaskRequest(self.request_id, self.scope))
@@ -94,8 +105,16 @@ class InputDealing:
         """Return for how long the issuer may have been the only cause of the wait for its current step."""
         if self.certification and self.certification.awaits_other_verifiers:
             return 0.0
-        seconds = self._context.services.clock.get_seconds() - self._awaited_since_seconds
-        return seconds - self._estimate_queue_seconds() if self._has_busy_notice else seconds
+        services = self._context.services
+        seconds = services.clock.get_seconds() - self._awaited_since_seconds
+        if self._has_busy_notice:
+            return seconds - self._estimate_queue_seconds()
+        if self.distribution is None and seconds > REQUEST_ROUND_TRIPS * services.clock.round_trip_seconds:
+            self._request_probe = self._request_probe or QueueProbe(
+                services.delivery_tracker, services.clock, [self.scope.issuer], 1
+            )
+            return seconds - min(self._request_probe.poll_delay_seconds(), self._estimate_queue_seconds())
+        return seconds
 
     def release_secrets(self) -> None:
         self._context.services.send_frame(self.scope.issuer, MaskRelease(self.request_id))
@@ -103,6 +122,12 @@ class InputDealing:
         if self.distribution is not None:
             del self._distributions[self.distribution.sharing_id]
         self.distribution = self.certification = None
+        self._is_request_due = False
+
+    def _end_probing(self) -> None:
+        self._is_probing = False
+        if self._is_request_due:
+            self.send_frames()
 
     def _record_busy_notice(self) -> None:
         self._has_busy_notice = True
