@@ -169,8 +169,12 @@ class EntryContext:
 
     def select_stream_indexes(self, shard: Shard) -> list[int]:
         """Return the share indexes that get no offset. Verifiers would have to store an absent holder's."""
-        unanswered = self.probes.unanswered_holders
-        ranks = [(not self.is_absent(holder), holder not in unanswered) for holder in shard.holders]
+        unanswered, times = self.probes.unanswered_holders, self.probes.answer_times
+        # Under load, more answers are queued than there are stream indexes.
+        ranks = [
+            (not self.is_absent(holder), times[holder] if holder in unanswered else math.inf)
+            for holder in shard.holders
+        ]
         return sorted(range(SHARE_COUNT), key=ranks.__getitem__)[:PRIVACY_THRESHOLD]
 
     def is_down(self, peer: int) -> bool:

@@ -10,7 +10,7 @@ from itertools import islice
 
 from peermean.crypto.field import ELEMENT_SIZE
 from peermean.crypto.sharing.dealer import Dealer
-from peermean.crypto.sharing.parameters import GROUP_THRESHOLD, READ_QUORUM, SHARE_COUNT
+from peermean.crypto.sharing.parameters import GROUP_THRESHOLD, PRIVACY_THRESHOLD, READ_QUORUM, SHARE_COUNT
 from peermean.crypto.sharing.receipts import RECEIPT_SIZE, extract_tag
 from peermean.crypto.sharing.verifier import Evidence
 from peermean.decoding import ProtocolViolationError
@@ -129,8 +129,8 @@ class Distribution:
             return
         if not had_quorum:
             self._handle_quorum()
-        if self._awaited_holders <= self._stream_holders & self._context.probes.unanswered_holders:
-            self._complete_receipts()
+        if self._awaited_holders <= self._context.probes.unanswered_holders:
+            self._await_silent_holders()
 
     def handle_evidence_request(self, verifier: int, request: EvidenceRequest) -> None:
         """Answer a verifier's first request at once, and later ones with the next `send_frames`."""
@@ -166,6 +166,17 @@ class Distribution:
             max_seconds = MAX_LOAD_SECONDS + CONCURRENT_SHARING_COUNT * upload_seconds
             wait_seconds = min(max(seconds, MIN_RECEIPT_WAIT_SECONDS), max_seconds)
             self._await_receipts(wait_seconds, MAX_RECEIPT_WAIT_COUNT)
+
+    def _await_silent_holders(self) -> None:
+        """They have not answered a probe. Wait as long as their offsets would take at the rate so far."""
+        clock = self._context.services.clock
+        if index_count := self.shard.count_share_indexes(self._awaited_holders - self._stream_holders):
+            offset_seconds = (clock.get_seconds() - self.started_at_seconds) / (
+                SHARE_COUNT - PRIVACY_THRESHOLD
+            )
+            clock.call_later(GROUP_THRESHOLD * index_count * offset_seconds, self._complete_receipts)
+        else:
+            self._complete_receipts()
 
     def _await_receipts(self, wait_seconds: float, wait_count: int) -> None:
         """Wait half of `wait_seconds` at a time: twice, and then while receipts save long uploads."""

@@ -3,6 +3,7 @@
 The offset of a holder without a receipt goes to 6 verifiers and to their disks. A probe is a key offer.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
@@ -28,6 +29,8 @@ class _Waiter(NamedTuple):
 class HolderProbes:
     def __init__(self, services: Services, channel: EncryptedChannel) -> None:
         self.unanswered_holders: set[int] = set()
+        self.answer_times: defaultdict[int, float] = defaultdict(float)
+        """By full member, the clock's time of its latest key offer or receipt."""
         self._services = services
         self._channel = channel
         self._waiters: list[_Waiter] = []
@@ -57,6 +60,8 @@ class HolderProbes:
         clock.call_later(round_trip_count * clock.round_trip_seconds, partial(self._end_wait, waiter))
 
     def record_answer(self, holder: int) -> None:
+        if not self._services.roster.is_light(holder):
+            self.answer_times[holder] = self._services.clock.get_seconds()
         if holder in self.unanswered_holders:
             self.unanswered_holders.remove(holder)
             for waiter in list(filter(self._has_enough_answers, self._waiters)):

@@ -118,7 +118,9 @@ class Issuer:
             mask.distribution.send_frames(challenge.verifiers)
         if challenge.verifiers:
             self._turns.record_owner_sharing(key)
-            if not mask.distribution.is_complete and self._turns.is_contended(key):
+            # A light member's own sharing does not show the load on the nodes' uplinks.
+            is_busy = self._context.roster.is_light(owner) or self._turns.is_contended(key)
+            if is_busy and not mask.distribution.is_complete:
                 raise RefusalError(Cause.UNAVAILABLE, BUSY_REASON)
 
     def handle_release(self, owner: int, release: MaskRelease) -> None:
