@@ -101,6 +101,16 @@ def test_frames_arrive_once_and_in_order_although_relays_drop_repeat_and_pause(s
     assert not any(expected[0][1] in frame.ciphertext for _, frame in forwarded)
 
 
+def test_lost_first_segment_of_a_stream_is_resent(simulation):
+    note = Note(bytes(1000))
+    stop_dropping = simulation.drop_frames(lambda sender, recipient, data: len(data) > len(note.data))
+    send_frame(simulation, note)
+    simulation.run_for(0.2)
+    assert not get_recorder(simulation).notes
+    stop_dropping()
+    simulation.run_until(lambda: get_recorder(simulation).notes, timeout_seconds=2)
+
+
 @pytest.mark.parametrize(("restarted", "other"), [(SOURCE, DESTINATION), (DESTINATION, SOURCE)])
 def test_restart_is_reported_as_a_loss_and_recorded_segments_are_ignored(simulation, restarted, other):
     forwarded = record_forwarded_frames(simulation)

@@ -474,9 +474,11 @@ class Tunnel:
     def _handle_acknowledgement(self, relay: int, peer: int, frame: _Acknowledgement) -> None:
         if (sender := self._senders.get(peer)) is None:
             return
-        is_same_process = frame.incarnation == sender.incarnation
-        if is_same_process and frame.stream_number == sender.stream_number > 0:
-            for _ in range(min(frame.received_count - sender.acknowledged_count, len(sender.queue))):
+        is_same_process = sender.stream_number > 0 and frame.incarnation == sender.incarnation
+        if is_same_process and frame.stream_number <= sender.stream_number:
+            # The receiver has an earlier stream until the first segment arrives.
+            received_count = frame.received_count if frame.stream_number == sender.stream_number else 0
+            for _ in range(min(received_count - sender.acknowledged_count, len(sender.queue))):
                 self._remove_first_segment(peer, sender)
                 self.on_progress(peer)
             if sender.probe_count and frame.nonce == sender.nonce and self._is_overdue(sender):
@@ -484,9 +486,7 @@ class Tunnel:
                 self._resend_segments(relay, peer, sender)
             else:
                 self._send_segments(peer, sender)
-        elif frame.nonce == sender.nonce and not (
-            is_same_process and frame.stream_number < sender.stream_number
-        ):
+        elif frame.nonce == sender.nonce:
             self._open_stream(relay, peer, sender, frame)
         if sender.queue and self._roster.is_light(peer):
             sender.resend_budget = FAULT_BOUND
