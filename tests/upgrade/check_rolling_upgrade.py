@@ -2,8 +2,9 @@
 
     python -m tests.upgrade.check_rolling_upgrade --nodes 40 --laggards 2 --seed 1
 
-Nodes upgrade in random order, with crashes, a partition and a downgrade. The laggards and a light member stay
-on 0.6.0 until after the activation. Every acknowledged input must count, and no node may accuse another.
+Nodes upgrade in random order, with crashes, an amendment, a partition and a downgrade. The laggards and a
+light member stay on 0.6.0 until after the activation. Every acknowledged input must count, and no node may
+accuse another.
 """
 
 import argparse
@@ -15,6 +16,7 @@ import shutil
 import tempfile
 import time
 from contextlib import closing
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from unittest.mock import patch
@@ -23,7 +25,7 @@ from benchmarks.fault_load.cut_off import enable_cut_offs
 from peermean.cluster.plan import PORTS_PER_NODE, allocate_ports
 from peermean.membership.activation import ACTIVATION_SHARE
 from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION
-from tests.node.support import wait_until
+from tests.node.support import TIMEOUT_SECONDS, wait_until
 from tests.upgrade.mixed_cluster import ORGANIZER_COUNT, Load, MixedCluster, Session
 from tests.upgrade.releases import CANDIDATE, install_previous_release
 
@@ -63,8 +65,8 @@ class RollingUpgrade:
         cluster.check_no_blame_or_failure()
         versions = [cluster.clients[0].get_session(item.id).roster_version for item in load.sessions]
         return {
-            "sessions_before_activation": versions.count(1),
-            "sessions_after_activation": versions.count(2),
+            "sessions_before_activation": versions.count(1) + versions.count(2),
+            "sessions_after_activation": versions.count(3),
             "acknowledged_inputs": sum(len(item.acknowledged) for item in (open_session, *load.sessions)),
             "longest_seconds_without_result": round(max(b - a for a, b in pairwise(load.finish_times)), 1),
             "activation_seconds": round(activation_seconds, 1),
@@ -81,6 +83,7 @@ class RollingUpgrade:
         self.crash_nodes([members[0], members[-1]])
         load.wait_for_new_session()
         self.upgrade_nodes(members[third : 2 * third])
+        self.amend_policy(proposer=members[0])
         others = cluster.members[ORGANIZER_COUNT:]
         with cluster.cut_off_nodes(self.random.sample(others, max(len(cluster.members) // 8, 2))):
             load.wait_for_new_session()
@@ -88,6 +91,15 @@ class RollingUpgrade:
         cluster.restart_nodes(self.previous, [members[1]])
         load.wait_for_new_session()
         self.upgrade_nodes([*members[2 * third :], members[1]])
+
+    def amend_policy(self, proposer):
+        """Both releases must derive the same roster version."""
+        cluster, arguments = self.cluster, ("roster", "propose", "--policy", "exposure_budget=61")
+        proposal_id = cluster.run_command(CANDIDATE, proposer, *arguments).stdout.strip()
+        for client in cluster.clients:
+            wait_until(partial(client.approve_proposal, proposal_id))
+        for client in cluster.clients:
+            assert client.wait_for_proposal(proposal_id, TIMEOUT_SECONDS).roster_version == 2
 
     def crash_nodes(self, members):
         for member in members:
@@ -113,7 +125,7 @@ class RollingUpgrade:
         }
         self.upgrade_nodes([self.order[self.required_count - 1]])
         started_at = time.monotonic()
-        assert client.wait_for_proposal(proposal_id, 120).roster_version == 2
+        assert client.wait_for_proposal(proposal_id, TIMEOUT_SECONDS).roster_version == 3
         activation_seconds = time.monotonic() - started_at
         cluster.run_command(CANDIDATE, proposer, "roster", "wait", proposal_id)
         return activation_seconds

@@ -13,7 +13,12 @@ from peermean.membership.protocols import NEWEST_PROTOCOL_VERSION
 from tests.node.support import wait_until
 from tests.upgrade.check_rolling_upgrade import run_upgrade
 from tests.upgrade.mixed_cluster import MixedCluster, Session
-from tests.upgrade.releases import CANDIDATE, install_incompatible_release, install_next_release
+from tests.upgrade.releases import (
+    CANDIDATE,
+    install_incompatible_release,
+    install_next_release,
+    install_previous_release,
+)
 
 NODE_COUNT = 10
 LAGGARD, LIGHT_MEMBER = NODE_COUNT - 1, NODE_COUNT
@@ -24,6 +29,28 @@ def test_previous_release_upgrades_node_by_node_under_load_and_faults(tmp_path):
     figures = run_upgrade(tmp_path / "cluster", node_count=12, laggard_count=1, batch_size=2, seed=1)
     assert figures["sessions_before_activation"] > 0
     assert figures["sessions_after_activation"] > 0
+
+
+def test_members_of_a_new_alliance_with_protocol_6_can_go_back_and_return(tmp_path):
+    previous = install_previous_release()
+    with closing(
+        MixedCluster(tmp_path / "cluster", CANDIDATE, NODE_COUNT, 1, "--protocol-version", 6)
+    ) as cluster:
+        sessions = []
+        for seed, release in enumerate((CANDIDATE, previous, CANDIDATE)):
+            for member in 0, LAGGARD:
+                cluster.kill_node(member)
+            cluster.restart_nodes(release, [0, LAGGARD])
+            sessions.append(Session(cluster, seed))
+            sessions[-1].submit_inputs(cluster.members)
+            sessions[-1].submit_light_input(LIGHT_MEMBER, release)
+            for session in sessions[-2:-1]:  # The other release has stored its inputs.
+                session.close()
+            for session in sessions[:-1]:
+                assert len(session.check_result(cluster.members).counted) == NODE_COUNT + 1
+                assert cluster.clients[LAGGARD].get_input(session.id)
+                assert cluster.read_json(release, LIGHT_MEMBER, "session", "status", session.id)["has_input"]
+        cluster.check_no_blame_or_failure()
 
 
 def wait_for_notice(cluster, text):
