@@ -91,8 +91,7 @@ def test_client_works_before_during_and_after_a_killed_app(cluster, config_file)
             app.wait_for_state("running")
             other_ids = [open_session(cluster, f"beside {number}") for number in (2, 3)]
             assert {session.id for session in client.list_sessions()} >= {first_id, *other_ids}
-            for index, key in enumerate(other_ids):
-                client.submit_file(key, create_file(500 + 70 * index))
+            client.submit_files({key: create_file(500 + 70 * index) for index, key in enumerate(other_ids)})
             assert client.withdraw_input(first_id).input_state == "none"
             assert app.get_document(f"/v1/sessions/{other_ids[1]}")["input_state"] == "committed"
             run_command("session", "close", first_id, "-c", config_file, expected_code=ExitCode.FORBIDDEN)

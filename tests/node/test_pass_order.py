@@ -3,8 +3,10 @@
 import asyncio
 from itertools import permutations
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from peermean.api.documents import SessionInfo
 from peermean.errors import ConflictError
@@ -21,6 +23,7 @@ from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.profit.search import PriceSearch
 from peermean.statistics.results import LaneResult, SessionResult
 from peermean.statistics.spec import Objective, SessionSpec
+from peermean.testing.simulator import override_protocol
 
 NAMES = [f"member-{index:04}" for index in range(12)]
 ROSTER = create_local_roster(
@@ -158,3 +161,25 @@ def test_node_that_fetches_a_later_cancellation_first_catches_up():
     assert read_report(reader).status == "stopped"
     sessions.attempts.append(create_attempt(1, "done"))
     assert read_report(reader) == read_report(ProgressReader(StoredSessions(sessions.attempts[1:])))
+
+
+@pytest.mark.parametrize(
+    ("protocol_version", "light_count", "status", "member_count", "min_input_count"),
+    [
+        (6, 4, "running", 12, 12),
+        (6, 5, "stopped", 12, 13),
+        (7, 5, "running", 17, 9),
+        (7, 100, "running", 112, 9),
+    ],
+)
+def test_light_inputs_stop_the_passes_only_under_protocol_6(
+    protocol_version, light_count, status, member_count, min_input_count
+):
+    result = replace(FIRST_RESULT, counted=[*NAMES, *(f"light-{index}" for index in range(light_count))])
+    sessions = StoredSessions([])
+    sessions.get_roster = lambda _: override_protocol(ROSTER, protocol_version)
+    sessions.compute_result = AsyncMock(return_value=result)
+    reader = ProgressReader(sessions)
+    assert read_report(reader).status == status
+    later_pass = asyncio.run(reader.read_progress(FIRST_ID)).next_spec.later_pass
+    assert (len(later_pass.members), later_pass.min_input_count) == (member_count, min_input_count)

@@ -1,16 +1,11 @@
 """Profit sessions whose report is wrong, never final, or misleading."""
 
-from unittest.mock import AsyncMock
-
 import pytest
-from msgspec.structs import replace
 
 from peermean.owner.passes.progress import ProgressReader
 from tests.alliance.test_live_changes import kill_nodes
 from tests.node.support import wait_until
 from tests.node.test_pass_order import (
-    FIRST_RESULT,
-    NAMES,
     StoredSessions,
     create_attempt,
     decode_slot_numbers,  # noqa: F401
@@ -50,12 +45,3 @@ def test_passes_end_without_their_organizer(members):
     kill_nodes(cluster.nodes[:1])
     wait_until(lambda: clients[1].get_prices(session_id).status != "running")
     assert clients[1].get_prices(session_id).is_final
-
-
-@parametrize_trigger("light_count", 3, 4, "light members cannot answer, but count toward a pass's minimum")
-def test_light_inputs_do_not_stop_the_passes(light_count):
-    """The roster lists only the full members."""
-    counted = [*NAMES[: len(NAMES) - light_count], *(f"light-{index}" for index in range(light_count))]
-    sessions = StoredSessions([])
-    sessions.compute_result = AsyncMock(return_value=replace(FIRST_RESULT, counted=counted))
-    assert read_report(ProgressReader(sessions)).status == "running"

@@ -32,6 +32,7 @@ from peermean.api.documents import Health, NodeInfo
 from peermean.api.monitoring import MAX_CLOCK_OFFSET_SECONDS, Alert, LinkedMember, describe_clock_offset
 from peermean.client import Client
 from peermean.errors import CertificateMismatchError, PeermeanError, UnavailableError
+from peermean.light.app_address import find_running_app
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
 from peermean.membership.protocol_reports import find_upgrade_notice
@@ -79,7 +80,8 @@ def diagnose_member(
         member = MemberDirectory(config_file)
     except PeermeanError as error:
         return [Finding("error", "invalid-configuration", "configuration", str(error))]
-    member.require_node()
+    if member.config.light:
+        return diagnose_light_member(member, config_file)
     findings, neighbor_health, abstentions = [check_disk(member.config.state_directory)], {}, {}
     try:
         with Client(
@@ -111,6 +113,35 @@ def diagnose_member(
                 roster, survey_members(member, roster, roster.members, timeout_seconds)
             )
     return findings
+
+
+def diagnose_light_member(member: MemberDirectory, config_file: Path) -> list[Finding]:
+    """It asks through the member's app if that is running, because a gateway keeps one link per member."""
+    findings = [check_disk(member.config.state_directory)]
+    try:
+        if member.load_latest_roster() is None:
+            return [*findings, check_membership(None, member.identity)]
+    except PeermeanError as error:
+        return [*findings, Finding("error", "invalid-roster", "roster", str(error))]
+    try:
+        with Client.from_config(config_file) as client:
+            node = client.get_node()
+        warnings = node.warnings if node.ready else node.warnings[1:]
+        findings += [Finding("warning", "node-warning", "member", warning) for warning in warnings]
+        failure = None if node.ready else node.warnings[0]
+    except PeermeanError as error:
+        failure = str(error)
+    if failure is None:
+        findings.append(Finding("ok", "ok", "gateways", "enough of them answer"))
+    else:
+        findings.append(Finding("error", "too-few-gateways", "gateways", failure))
+    if address := find_running_app(member.config.state_directory):
+        findings.append(Finding("ok", "ok", "app", f"running at {address.api_url}"))
+    elif member.config.standing_submissions:
+        message = "standing submissions are made only while `peermean app` runs"
+        findings.append(Finding("warning", "app-not-running", "app", message))
+    member = MemberDirectory(config_file)  # The request may have installed a roster and a rotated key.
+    return [*findings, check_membership(member.load_latest_roster(), member.identity)]
 
 
 def check_disk(state_directory: Path, min_free_bytes: int = MIN_FREE_BYTES) -> Finding:
@@ -167,10 +198,11 @@ def check_membership(roster: Roster | None, identity: Identity) -> Finding:
     label = f"version {roster.version} ({roster.roster_id.hex()[:16]})"
     if is_listed(roster, identity):
         return Finding("ok", "ok", "roster", f"{label} with {roster.member_count} members")
-    if roster.find_index(identity.name) is not None:
+    if any(member.name == identity.name for member in roster.all_members):
         message = f"{label} lists {identity.name} with another key than key_file holds"
         return Finding("error", "wrong-certificate", "roster", message)
-    state = "suspends" if any(member.name == identity.name for member in roster.draft.suspended) else "omits"
+    suspended_names = (member.name for member in roster.draft.list_suspended_records())
+    state = "suspends" if identity.name in suspended_names else "omits"
     return Finding("error", "not-a-member", "roster", f"{label} {state} {identity.name}")
 
 

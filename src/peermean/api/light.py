@@ -103,6 +103,12 @@ class LostSessionQuery(_Message, tag=9, frozen=True):
     session_id: _SessionId
 
 
+class EarlierListQuery(_Message, tag=10, frozen=True):
+    """Like `ListQuery`, for the roster versions in which the member was not light, if it may read them."""
+
+    selection: SessionListQuery
+
+
 Query = (
     VersionQuery
     | RosterQuery
@@ -114,6 +120,7 @@ Query = (
     | TokenQuery
     | RotationQuery
     | LostSessionQuery
+    | EarlierListQuery
 )
 
 

@@ -69,7 +69,12 @@ class RunningMember(LightHandlers):
     async def run(self) -> NoReturn:
         """Raise the first unexpected error of any work."""
         async with asyncio.TaskGroup() as tasks:
-            for coroutine in (self._refresh_listings(), self._run_automation(), self._preload_results()):
+            for coroutine in (
+                self._refresh_listings(),
+                self._run_automation(),
+                self._resume_requests(),
+                self._preload_results(),
+            ):
                 tasks.create_task(coroutine)
             tasks.create_task(self.passes.run())
             await self._process.failure
@@ -100,7 +105,7 @@ class RunningMember(LightHandlers):
         return replace(
             node,
             ready=self.is_ready,
-            warnings=[*node.warnings, *warnings, *self.passes.errors.values()],
+            warnings=[*warnings, *node.warnings, *self.passes.errors.values()],
             pending_inputs=list(dict.fromkeys(pending_ids)),
         )
 
@@ -121,7 +126,7 @@ class RunningMember(LightHandlers):
             self._requested_at_seconds = time.monotonic()
 
     async def _run_guarded(self, operation: Coroutine[Any, Any, T]) -> T:
-        """Commit after `operation`. An unexpected error may follow half of its writes, so it ends the run."""
+        """Commit after `operation`. An unexpected error after a part of its writes ends the run."""
         self._operation_count += 1
         try:
             try:
@@ -134,7 +139,7 @@ class RunningMember(LightHandlers):
         except (PeermeanError, OSError):
             raise
         except Exception as error:
-            if not self._process.failure.done():
+            if not self._process.failure.done() and self._process.store.has_uncommitted_writes:
                 self._process.failure.set_exception(error)
             if isinstance(error, sqlite3.Error):
                 raise UnavailableError(f"cannot use this member's state: {error}") from error
@@ -150,7 +155,7 @@ class RunningMember(LightHandlers):
             await asyncio.sleep(ACTIVE_REFRESH_SECONDS)
             self._request_event.clear()
             profit_ids = await self._run_guarded(self.passes.list_awaiting_sessions())
-            if not (self._is_in_use() or profit_ids):
+            if not (self._is_in_use() or profit_ids or self._sessions.has_queued_requests):
                 with suppress(TimeoutError):
                     await asyncio.wait_for(self._request_event.wait(), IDLE_REFRESH_SECONDS)
             await self._run_guarded(self._sessions.refresh_listing())
@@ -158,9 +163,16 @@ class RunningMember(LightHandlers):
     async def _run_automation(self) -> None:
         while True:
             if not self._operation_count:
-                self._process.discard_idle_engines()
+                self._sessions.discard_idle_engines()
             if self.is_ready:
                 await self._follow_files()
+            await asyncio.sleep(AUTOMATION_SECONDS)
+
+    async def _resume_requests(self) -> None:
+        while True:
+            if self.is_ready and self._sessions.has_queued_requests:
+                with suppress(PeermeanError):  # The request's state says why it waits.
+                    await self._run_guarded(self._sessions.resume_requests())
             await asyncio.sleep(AUTOMATION_SECONDS)
 
     async def _follow_files(self) -> None:

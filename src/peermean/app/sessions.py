@@ -18,6 +18,7 @@ from peermean.light.automatic_inputs import AutomaticLightSessions
 from peermean.light.process import LightProcess
 from peermean.light.store import COMPLETE_KEY
 from peermean.owner.sessions import MemberSessions
+from peermean.protocol.status import InputStatus
 from peermean.session_rows import SessionFilter
 
 EXTRA_LISTED_COUNT = 8
@@ -40,10 +41,8 @@ class CachedSessions(AutomaticLightSessions):
         self._checked_at_seconds = -math.inf
         self._statuses: dict[str, str] = {}
         """Those that `status_listeners` know."""
-        self._holder_states: dict[str, SessionInfo] = {}
-        """For an incomplete store: what the holders have reported of each unfinished session's input."""
-        self._request_count = 0
-        self.manual_request_listeners.append(self._forget_holder_state)
+        self._input_states: dict[str, InputStatus] = {}
+        """What an engine has last known of each input. A new engine knows only what the store has."""
 
     async def refresh_listing(self) -> None:
         """Return after a refresh that began after this call. It sets `error`, and raises none."""
@@ -54,8 +53,11 @@ class CachedSessions(AutomaticLightSessions):
             started_at_seconds = time.monotonic()
             try:
                 await self._process.update_roster()
+                if checks_copies := started_at_seconds - self._checked_at_seconds > COPY_CHECK_SECONDS:
+                    await self._check_state_copies()
                 await self._update_sessions(await self._poll_recent_sessions())
-                await self._update_holder_states()
+                await self._update_input_states(checks_copies and not self._store.read(COMPLETE_KEY))
+                self._checked_at_seconds = started_at_seconds if checks_copies else self._checked_at_seconds
                 self.error = None
             except PeermeanError as error:
                 self.error = error
@@ -73,13 +75,28 @@ class CachedSessions(AutomaticLightSessions):
         if self.error is not None:
             raise copy.copy(self.error)
 
+    def discard_idle_engines(self) -> None:
+        """No operation may be running."""
+        if not self.has_queued_requests:
+            self._input_states = {
+                info.id: info.input_state or "none" for info in self.list_unfinished_sessions()
+            }
+            self._process.discard_idle_engines()
+
     def get_session(self, session_id: str) -> SessionInfo:
         info = super().get_session(session_id)
-        if info.is_final:
+        if info.is_final or session_id not in self._session_rosters or _is_queued(info):
             return info
-        if (reported := self._holder_states.get(session_id)) is not None:
-            return replace(info, input_state=reported.input_state, has_input=reported.has_input)
-        return info if self._store.read(COMPLETE_KEY) else replace(info, input_state="pending")
+        engine, record = self._find_record(session_id)
+        if engine.entry.reader.is_register_known(record.session_id):
+            state = info.input_state
+        elif self._store.read(COMPLETE_KEY) and info.input_state != "pending":
+            return info
+        else:
+            state = self._input_states.get(session_id, "pending")
+        return replace(
+            info, input_state=state, has_input=info.has_input if state == "pending" else state != "none"
+        )
 
     async def load_period(self, topic: str, period: str) -> None:
         self._check_listing()
@@ -134,10 +151,6 @@ class CachedSessions(AutomaticLightSessions):
 
     async def _update_sessions(self, sessions: list[SessionInfo]) -> None:
         """A session appears in its new state only with this member's own part in it."""
-        if time.monotonic() - self._checked_at_seconds > COPY_CHECK_SECONDS:
-            await self._check_state_copies()
-            self._checked_at_seconds = time.monotonic()
-            self._holder_states.clear()
         changed = [info for info in sessions if not self._is_settled(info.id)]
         self._add_listed_sessions(await self._load_own_states([info for info in changed if info.is_final]))
         for info in changed:
@@ -151,17 +164,14 @@ class CachedSessions(AutomaticLightSessions):
     def _is_settled(self, session_id: str) -> bool:
         return self._statuses.get(session_id) in ("done", "refused")
 
-    async def _update_holder_states(self) -> None:
-        pending_ids = [info.id for info in self.list_unfinished_sessions() if info.input_state == "pending"]
-        stored = [AutomaticLightSessions.get_session(self, session_id) for session_id in pending_ids]
-        if unknown := [info for info in stored if info.input_state != "pending"]:
-            request_count, reported = self._request_count, await self._verify_input_states(unknown)
-            if request_count == self._request_count:
-                self._holder_states |= {info.id: info for info in reported if info.input_state != "pending"}
-
-    def _forget_holder_state(self, session_id: str, has_input: bool) -> None:
-        self._request_count += 1
-        self._holder_states.pop(session_id, None)
+    async def _update_input_states(self, checks_all: bool) -> None:
+        """Ask the holders about the inputs of which the store is not sure."""
+        sessions = [info for info in self.list_unfinished_sessions() if not _is_queued(info)]
+        if due := [info for info in sessions if checks_all or info.input_state == "pending"]:
+            stored = [AutomaticLightSessions.get_session(self, info.id) for info in due]
+            self._input_states |= {
+                info.id: info.input_state or "none" for info in await self._verify_input_states(stored)
+            }
 
     def _report_changes(self) -> None:
         statuses, self._statuses = self._statuses, {key: info.status for key, info in self._listed.items()}
@@ -169,3 +179,7 @@ class CachedSessions(AutomaticLightSessions):
             if statuses.get(session_id) != self._statuses.get(session_id):
                 for listener in self.status_listeners:
                     listener(session_id)
+
+
+def _is_queued(info: SessionInfo) -> bool:
+    return info.latest_request is not None and not info.latest_request.may_switch_off

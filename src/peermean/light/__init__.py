@@ -6,8 +6,9 @@ rosters       Its verified roster versions.
 listing       The sessions on which enough gateways agree.
 state_copies  How it notices that its state is an old copy.
 process       One operation: its lock, event loop and engines.
-session_queries, sessions, automatic_inputs
-              The owner's reads, its requests, and the automatic ones. Together they are its `MemberSessions`.
+session_queries, sessions, earlier_results, automatic_inputs
+              Its `MemberSessions`, each extending the one before: reads, requests, the results from before
+              it joined, and automatic requests.
 rotation      The proposal of its new key.
 handlers      The operations of the HTTP API.
 app_address   How a command finds the running app.

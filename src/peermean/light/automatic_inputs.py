@@ -10,8 +10,8 @@ from peermean.api.documents import SessionInfo
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError, NotFoundError
 from peermean.files.costs.submissions import ParsedFile
+from peermean.light.earlier_results import EarlierResultSessions
 from peermean.light.process import LightProcess
-from peermean.light.sessions import LightSessions
 from peermean.light.state_copies import read_store_id
 from peermean.light.store import COMPLETE_KEY
 from peermean.owner.automation.export_store import ExportStore
@@ -28,7 +28,7 @@ _CONFIRMED_TOPIC_PREFIX = "light/confirmed-topic/"
 """The value is the ID that the store had at the owner's latest submission to the topic."""
 
 
-class AutomaticLightSessions(LightSessions):
+class AutomaticLightSessions(EarlierResultSessions):
     """It implements `AutomaticSessions`."""
 
     def __init__(self, process: LightProcess) -> None:

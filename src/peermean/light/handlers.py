@@ -86,6 +86,9 @@ class LightHandlers(MemberHandlers):
         wait_seconds = InputHeaders.parse(request.headers).wait_seconds
         return await self._sessions.withdraw_input(request.session_id, request.start_time, wait_seconds)
 
+    async def fetch_earlier_results(self, request: Request) -> object:
+        return await self._sessions.fetch_earlier_results()
+
     async def get_roster(self, request: Request) -> object:
         if (number := request.parse_query(RosterQuery).version) > self._process.rosters.latest.version:
             raise NotFoundError(f"this member has no roster version {number}")

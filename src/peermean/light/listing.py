@@ -16,7 +16,13 @@ import msgspec
 from msgspec.structs import replace
 
 from peermean.api.documents import MAX_PAGE_SIZE, SessionInfo, SessionList, SessionListQuery
-from peermean.api.light import MAX_LISTED_SESSION_COUNT, ListedPage, ListQuery, copy_public_state
+from peermean.api.light import (
+    MAX_LISTED_SESSION_COUNT,
+    EarlierListQuery,
+    ListedPage,
+    ListQuery,
+    copy_public_state,
+)
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, UnavailableError
 from peermean.light.gateways import poll_sources
@@ -109,6 +115,17 @@ class SessionLister:
             )
         return merged
 
+    async def poll_earlier_sessions(self) -> list[SessionInfo]:
+        """Return the sessions from before this member joined that more gateways have than can cheat."""
+        gateways = self._process.rosters.list_gateways()
+        fetches = [
+            partial(self._fetch_sessions, item, SessionListQuery(), EarlierListQuery) for item in gateways
+        ]
+        pages = await poll_sources(fetches, list_claims, awaits_all=True)
+        if len(pages) <= FAULT_BOUND:
+            raise UnavailableError(f"only {len(pages)} gateways have listed the earlier sessions; retry")
+        return merge_pages(pages).sessions
+
     def list_sources(self, session_id: bytes) -> list[Member]:
         """Return the gateways that have listed the session, or else the current ones."""
         return self._sources.get(session_id.hex()) or self._process.rosters.list_gateways()
@@ -132,7 +149,12 @@ class SessionLister:
             self._sources.setdefault(session_id, gateways)
         return merged
 
-    async def _fetch_sessions(self, gateway: Member, query: SessionListQuery) -> ListedPage | None:
+    async def _fetch_sessions(
+        self,
+        gateway: Member,
+        query: SessionListQuery,
+        query_type: type[ListQuery | EarlierListQuery] = ListQuery,
+    ) -> ListedPage | None:
         """Follow the cursors of `gateway`, which are valid only there."""
         sessions, ages, limit = list[SessionInfo](), dict[str, float](), query.limit or MAX_PAGE_SIZE
         while True:
@@ -141,7 +163,7 @@ class SessionLister:
                 limit=min(limit - len(sessions), MAX_LISTED_SESSION_COUNT),
                 cursor=sessions[0].id if sessions else None,
             )
-            page = await self._process.gateways.query_gateway(gateway, ListQuery(selection), ListedPage)
+            page = await self._process.gateways.query_gateway(gateway, query_type(selection), ListedPage)
             if page is None:
                 return None
             sessions[:0] = page.sessions

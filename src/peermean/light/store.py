@@ -49,6 +49,10 @@ class LightStore:
             self._connection.close()
             raise
 
+    @property
+    def has_uncommitted_writes(self) -> bool:
+        return self._connection.in_transaction
+
     def read(self, key: str) -> bytes | None:
         row = self._connection.execute("SELECT value FROM records WHERE key = ?", (key,)).fetchone()
         return self.cipher.decrypt_value(key, bytes(row[0])) if row else None

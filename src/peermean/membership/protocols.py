@@ -25,6 +25,10 @@ class Protocol:
     """Whether a policy may set `min_open_hours` and `approve_changed_terms`."""
     has_encrypted_store: bool
     """Whether a member encrypts its private records from then on, also those of earlier chains."""
+    has_light_passes: bool
+    """Whether light members answer and count in the later passes of a profit session."""
+    has_earlier_list_query: bool
+    """Whether a gateway lists the results from before a light member joined."""
 
 
 PROTOCOLS = {
@@ -35,12 +39,16 @@ PROTOCOLS = {
             max_lane_dealer_group_count=1,
             has_organizer_limits=False,
             has_encrypted_store=False,
+            has_light_passes=False,
+            has_earlier_list_query=False,
         ),
         Protocol(
             version=7,
             max_lane_dealer_group_count=8,
             has_organizer_limits=True,
             has_encrypted_store=True,
+            has_light_passes=True,
+            has_earlier_list_query=True,
         ),
     )
 }

@@ -1,7 +1,7 @@
 """Answers the queries of light members, and passes the segments of their tunnels to the engines.
 
 Any admitted light member may ask, because one with an old roster may not know its gateways. It
-learns only about the sessions of the versions that list it.
+learns only about the sessions of the versions that list it, and the results that the policy shares.
 """
 
 import asyncio
@@ -108,6 +108,8 @@ class LightGateway:
             return encode(self._add_rotation(name, query.proposal))
         if isinstance(query, light.ListQuery):
             return encode(await self._list_sessions(name, query.selection))
+        if isinstance(query, light.EarlierListQuery):
+            return encode(await self._list_earlier_sessions(name, query.selection))
         if isinstance(query, light.LostSessionQuery):
             return encode(number) if (number := self._find_sealed_version(name, query)) else None
         for version in reversed(self._engines.versions):
@@ -121,7 +123,37 @@ class LightGateway:
                 return version.engine.owner.get_outcome(query.session_id.hex())
             if proof := build_admission_proof(version.roster, lifecycle, query.session_id):
                 return encode(proof if isinstance(query, light.AdmissionQuery) else proof.generations)
+        if isinstance(query, light.OutcomeQuery):
+            roster = self._sessions.get_roster(session_id := query.session_id.hex())
+            return (
+                self._sessions.get_outcome(session_id)
+                if self._may_read_version(name, roster.version)
+                else None
+            )
         return None
+
+    def _may_read_version(self, name: str, version: int) -> bool:
+        """As for a node, the policy decides unless `name` was a full member in `version`."""
+        latest, roster = self._engines.lineage.latest, self._engines.lineage.rosters.get(version)
+        if not latest.protocol.has_earlier_list_query or latest.find_light_index(name) is None:
+            return False
+        was_full = roster is not None and roster.find_index(name) is not None
+        return was_full or latest.policy.session_policy.share_earlier_results
+
+    async def _list_earlier_sessions(self, name: str, selection: SessionListQuery) -> light.ListedPage:
+        """A fetched result has no organizer, so no session gets one, and the gateways' lists agree."""
+        lineage = self._engines.lineage
+        versions = tuple(
+            version
+            for version in range(1, lineage.latest.version)
+            if self._may_read_version(name, version)
+            and not ((roster := lineage.rosters.get(version)) and roster.find_light_index(name) is not None)
+        )
+        page = await self._sessions.get_session_page(_limit_selection(selection), versions)
+        sessions = [
+            msgspec.structs.replace(light.copy_public_state(item), organizer=None) for item in page.sessions
+        ]
+        return light.ListedPage(sessions, bool(sessions and page.next_cursor))
 
     def _find_sealed_version(self, name: str, query: light.LostSessionQuery) -> int | None:
         """A summary lists every session of its chain that has counted a member, or still may."""
@@ -153,12 +185,9 @@ class LightGateway:
         return light.RotationReply()
 
     async def _list_sessions(self, name: str, selection: SessionListQuery) -> light.ListedPage:
-        limit = min(selection.limit or light.MAX_LISTED_SESSION_COUNT, light.MAX_LISTED_SESSION_COUNT)
         rosters = filter(starts_chain, self._engines.lineage.rosters.values())
         versions = tuple(roster.version for roster in rosters if roster.find_light_index(name) is not None)
-        page = await self._sessions.get_session_page(
-            msgspec.structs.replace(selection, limit=limit), versions
-        )
+        page = await self._sessions.get_session_page(_limit_selection(selection), versions)
         sessions = list(map(light.copy_public_state, page.sessions))
         registries = {item.roster.version: item.engine.lifecycle.registry for item in self._engines.versions}
         ages = {
@@ -181,3 +210,8 @@ class LightGateway:
             first = roster
         is_suspended = any(item.name == name for item in first.draft.list_suspended_records())
         return first.version if is_suspended or first.find_light_index(name) is not None else 1
+
+
+def _limit_selection(selection: SessionListQuery) -> SessionListQuery:
+    limit = min(selection.limit or light.MAX_LISTED_SESSION_COUNT, light.MAX_LISTED_SESSION_COUNT)
+    return msgspec.structs.replace(selection, limit=limit)

@@ -103,6 +103,8 @@ class PassRunner(PassFollower):
             turnout = await self._turnout.estimate_turnout(pass_id)
             wait_factor = (time.monotonic() - start_seconds) / search.objective.pass_seconds
             min_count = compute_min_input_count(self._sessions.get_roster(pass_id), progress.next_spec)
+            if wait_factor < 1 and len(search.answering_members) > len(search.full_members):
+                return  # The turnout omits light members, so they get the whole `pass_seconds`.
             required_count = len(search.full_members) if wait_factor < 1 else min_count
             if turnout.submitted_count >= required_count or wait_factor >= MAX_WAIT_FACTOR:
                 await self._sessions.close_session(pass_id)

@@ -7,7 +7,6 @@ of a cut makes it wait. Nothing here depends on a session.
 import os
 import re
 import signal
-import sys
 import time
 from collections.abc import Container
 from dataclasses import dataclass, field
@@ -211,15 +210,15 @@ def _has_local_writer(file: Path) -> bool:
 
     They are unavailable for another user's file. A network file system also refuses them without a writer.
     """
-    if sys.platform != "linux":
+    try:
+        from fcntl import F_RDLCK, F_SETLEASE, F_SETSIG, fcntl
+    except ImportError:  # Only Linux has leases.
         return False
-    import fcntl
-
     with file.open("rb") as stream:
         try:
             # A writer that opens the file during the lease raises this signal. SIGIO would end the process.
-            fcntl.fcntl(stream, fcntl.F_SETSIG, signal.SIGURG)
-            fcntl.fcntl(stream, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            fcntl(stream, F_SETSIG, signal.SIGURG)
+            fcntl(stream, F_SETLEASE, F_RDLCK)
         except BlockingIOError:
             return not _is_network_device(os.fstat(stream.fileno()).st_dev)
         except OSError:

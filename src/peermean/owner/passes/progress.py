@@ -29,6 +29,7 @@ from peermean.statistics.spec import FloatArray, SessionSpec, encode_spec
 MAX_ATTEMPT_COUNT = 3
 """A pass that is refused has opened nothing, and is announced again."""
 LIGHT_MEMBERS_REASON = "over a quarter of the inputs are of light members, which cannot answer later passes"
+"""Only without `Protocol.has_light_passes`."""
 _CACHE_SIZE, _IDENTITY_CACHE_SIZE = 64, 1024
 _CACHE_IDLE_SECONDS = 60.0
 """The progress of a running session stays cached for this long after a read, also beyond `_CACHE_SIZE`."""
@@ -53,7 +54,11 @@ class Progress:
     def from_first_pass(cls, spec: SessionSpec, result: SessionResult, roster: Roster) -> Self:
         full_members = [name for name in result.counted if roster.find_index(name) is not None]
         search = PriceSearch.from_first_pass(
-            spec, result, full_members, compute_min_input_count(roster, spec)
+            spec,
+            result,
+            full_members,
+            compute_min_input_count(roster, spec),
+            roster.protocol.has_light_passes,
         )
         summary = PassSummary(1, result.id, result.counted)
         return cls(search, result.lanes, (summary,), *_derive_next_pass(search))

@@ -45,7 +45,7 @@ def find_eligible_members(roster: Roster, spec: SessionSpec) -> MemberMask | Non
     if spec.later_pass is None:
         return None
     is_eligible = np.zeros(roster.total_member_count, bool)
-    is_eligible[[index for index in map(roster.find_index, spec.later_pass.members) if index is not None]] = (
-        True
-    )
+    names = set(spec.later_pass.members)
+    members = roster.all_members if roster.protocol.has_light_passes else roster.members
+    is_eligible[: len(members)] = [member.name in names for member in members]
     return is_eligible

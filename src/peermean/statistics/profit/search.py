@@ -31,7 +31,10 @@ from peermean.statistics.submission import Submission
 CAP_LEVEL = 100
 """An answer is an integer of at most this magnitude, which stands for one cap."""
 MIN_TURNOUT = 0.75
-"""A later pass is refused unless it counts this share of the first pass's number of members."""
+"""A later pass is refused unless it counts this share of the first pass's full members.
+
+Without `Protocol.has_light_passes`, it is a share of all its members, although only full ones can answer.
+"""
 NOISE_CAPS = 0.75
 _CAP_DISTANCE, _CAP_COUNT = 0.15, 17
 """With 17 contributors, one of average weight reaches the cap at 15% from its preferred price."""
@@ -49,13 +52,15 @@ class PriceSearch:
     """`iterates` has the unconstrained prices after each finished pass, and NaN on a withheld lane.
 
     `bounds` has each lane's lowest and highest price under its range and its constraints. Of the first pass's
-    `member_count` members, `full_members` have a node and can answer. A later pass needs `min_input_count`.
+    `member_count` members, `answering_members` may answer. A later pass needs `min_input_count` inputs of
+    `full_members`, which have a node.
     """
 
     spec: SessionSpec
     session_ids: tuple[str, ...]
     member_count: int
     full_members: tuple[str, ...]
+    answering_members: tuple[str, ...]
     min_input_count: int
     counts: FloatArray
     weights: FloatArray
@@ -64,7 +69,12 @@ class PriceSearch:
 
     @classmethod
     def from_first_pass(
-        cls, spec: SessionSpec, result: SessionResult, full_members: Sequence[str], first_min_count: int
+        cls,
+        spec: SessionSpec,
+        result: SessionResult,
+        full_members: Sequence[str],
+        first_min_count: int,
+        has_light_passes: bool = False,
     ) -> Self:
         """`first_min_count` is the number of inputs that the first pass needed.
 
@@ -78,8 +88,10 @@ class PriceSearch:
         bounds = np.stack([constraints.min_prices, constraints.max_prices]) / spec.scale
         counts[np.isnan(prices)] = np.nan
         member_count = len(result.counted)
-        min_input_count = max(math.ceil(MIN_TURNOUT * member_count), first_min_count)
-        turnout = member_count, tuple(full_members), min_input_count
+        turnout_base = len(full_members) if has_light_passes else member_count
+        min_input_count = max(math.ceil(MIN_TURNOUT * turnout_base), first_min_count)
+        answering_members = result.counted if has_light_passes else full_members
+        turnout = member_count, tuple(full_members), tuple(answering_members), min_input_count
         return cls(spec, (result.id,), *turnout, counts, weights, bounds, (prices,))
 
     @property
@@ -115,7 +127,7 @@ class PriceSearch:
             mode="exact",
             grace_seconds=_GRACE_SECONDS,
             later_pass=LaterPass(
-                self.session_ids[0], self.session_ids[-1], number, min_input_count, self.full_members
+                self.session_ids[0], self.session_ids[-1], number, min_input_count, self.answering_members
             ),
         )
 
