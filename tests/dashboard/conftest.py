@@ -32,7 +32,7 @@ def browser():
 
 
 @contextlib.contextmanager
-def open_page(browser, node, url, **context_options):
+def open_url(browser, url, token, **context_options):
     """Script errors, policy violations and requests outside `url` fail a test."""
     problems = []
     with browser.new_context(locale="en-US", **context_options) as context:
@@ -41,10 +41,16 @@ def open_page(browser, node, url, **context_options):
         page.on("pageerror", problems.append)
         page.on("console", lambda message: "Security Policy" in message.text and problems.append(message))
         page.on("request", lambda request: url not in request.url and problems.append(request.url))
-        page.goto(f"{url}/#token={node.token}")
-        expect(page.get_by_role("banner")).to_contain_text(node.name)
+        page.goto(f"{url}/#token={token}")
         yield page
     assert problems == []
+
+
+@contextlib.contextmanager
+def open_page(browser, node, url, **context_options):
+    with open_url(browser, url, node.token, **context_options) as page:
+        expect(page.get_by_role("banner")).to_contain_text(node.name)
+        yield page
 
 
 @pytest.fixture

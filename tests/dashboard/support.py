@@ -1,5 +1,6 @@
 """Actions on the dashboard, and sessions for it to show."""
 
+import tempfile
 from pathlib import Path
 
 from playwright.sync_api import expect
@@ -22,6 +23,30 @@ def click_button(page, name):
 def select_file(page, text, name="input.csv"):
     file = {"name": name, "mimeType": "text/csv", "buffer": text.encode()}
     page.locator("input[type=file]").set_input_files(file)
+
+
+def drop_file(page, data, name):
+    """Drag a file from outside the browser onto the drop area."""
+    area = page.locator(".drop-area")
+    area.scroll_into_view_if_needed()
+    box, devtools = area.bounding_box(), page.context.new_cdp_session(page)
+    with tempfile.TemporaryDirectory() as directory:
+        (file := Path(directory, name)).write_bytes(data)
+        drag_data = {"items": [], "files": [str(file)], "dragOperationsMask": 1}
+        for event_type in ("dragEnter", "dragOver", "drop"):
+            event = {"type": event_type, "x": box["x"] + 30, "y": box["y"] + 10, "data": drag_data}
+            devtools.send("Input.dispatchDragEvent", event)
+        expect(area).to_contain_text(name)
+        expect(page.get_by_text("Reading the file")).to_be_hidden()
+
+
+def submit_file(page, text, name="input.csv"):
+    select_file(page, text, name)
+    click_button(page, "Submit")
+
+
+def choose_role(page, column_name, role_label):
+    page.get_by_label(f"Column {column_name}", exact=True).select_option(label=role_label)
 
 
 def download_file(page, button_name):

@@ -142,10 +142,11 @@ def test_firefox_shows_a_result_and_submits_a_file(session_id, cluster, clients,
         firefox.timeout.implicit = TIMEOUT_SECONDS
         firefox.set_window_rect(width=1366, height=850)
         firefox.navigate(f"{node.api_url}/#token={node.token}")
+        firefox.find_element("css selector", f"main a[href$='{open_id}']").click()
         firefox.find_element("css selector", "[aria-label='Cost file']").send_keys(
             str(tmp_path / "costs.csv")
         )
-        firefox.find_element("css selector", "main button.primary").click()
+        firefox.find_element("css selector", "main .toolbar:not([hidden]) button.primary").click()
         wait_until(lambda: find_texts("[aria-label='Your submission'] td") == ["DAL-LAX", "2,345.00"])
         assert clients[0].get_input(open_id)[0].cost == 2345
         firefox.navigate(f"{node.api_url}/#/sessions/{session_id}")

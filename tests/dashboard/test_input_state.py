@@ -1,125 +1,173 @@
-"""The dashboard says whether it is safe to switch the node off."""
+"""The dashboard says what has become of a request, which file counts, and whether to keep the node on."""
 
 import contextlib
+import re
 import signal
 
 import pytest
 from playwright.sync_api import expect
 
 from peermean.errors import UnavailableError
-from tests.dashboard.support import click_button, create_spec, select_file, show_session
+from tests.dashboard.support import (
+    click_button,
+    create_spec,
+    get_rows,
+    select_file,
+    show_session,
+    submit_file,
+    submit_peer_costs,
+)
+from tests.node.support import TIMEOUT_SECONDS
 from tests.node.test_acknowledged_inputs import pause_nodes
 from tests.node.test_recovery import stop_node
 
+TIME_PATTERN = r"\w{3} \d+, \d{4}, \d+:\d\d.[AP]M"
 
-def test_submission_is_pending_until_the_holders_confirm_it(page, cluster, clients):
-    session_id = clients[0].create_session(create_spec("input-state", "1"))
+
+def get_state(page):
+    return page.locator(".input-state")
+
+
+def expect_state(page, template):
+    """`TIME` in `template` stands for a request's time, and `...` for any text."""
+    pattern = re.escape(template).replace("TIME", TIME_PATTERN).replace(r"\.\.\.", ".*")
+    expect(get_state(page)).to_contain_text(re.compile(pattern.replace(r"\ ", " "), re.S))
+
+
+def open_committed_session(page, clients, topic, cost):
+    session_id = clients[0].create_session(create_spec(topic, "1"))
     show_session(page, session_id)
-    state, link = page.locator(".input-state"), page.locator("nav [aria-current]")
-    expect(link).to_contain_text("not submitted")
-    expect(state).to_be_empty()
-    select_file(page, "lane,cost\nDAL-LAX,900\n")
-    with pause_nodes(cluster.nodes[1:]):
+    submit_file(page, f"lane,cost\nDAL-LAX,{cost}\n", "first.csv")
+    expect_state(page, "Committed. “first.csv” of TIME counts")
+    return session_id
+
+
+def test_retried_submission_waits_with_its_reason_and_then_counts(page, cluster, clients):
+    session_id = open_committed_session(page, clients, "retried", 900)
+    with pause_nodes(cluster.nodes[5:]):
+        for _ in range(2):
+            submit_file(page, "lane,cost\nDAL-LAX,950\n", "<i>März.csv")
+            expect(page.locator("main")).to_contain_text("<i>März.csv has 1 lane")
+            expect_state(page, "Waiting. “<i>März.csv” of TIME is not confirmed yet. ...“first.csv” of TIME")
+        expect(get_state(page)).to_contain_text(clients[0].get_session(session_id).latest_request.reason[1:])
+        expect(get_state(page)).to_contain_text("Keep your node running.")
+        expect(get_state(page).get_by_role("progressbar")).to_be_visible()
+        expect(page.locator("main .success")).to_have_count(0)
+        expect(page.locator("nav [aria-current]")).to_contain_text("pending")
+    expect_state(page, "Committed. “<i>März.csv” of TIME counts...You may switch your node off.")
+    submit_peer_costs(clients, session_id, 1000)
+    clients[0].close_session(session_id)
+    expect(get_rows(page, "Lanes").first).to_contain_text("950.00")
+    expect_state(page, "“<i>März.csv” of TIME is in this result.")
+    expect(page.locator("main :is(.error, .warning)")).to_have_count(0)
+
+
+def test_dropped_correction_names_the_file_that_counts(page, cluster, clients):
+    session_id = open_committed_session(page, clients, "dropped", 1357)
+    submit_peer_costs(clients, session_id, 1300)
+    with pause_nodes(cluster.nodes[5:]):
+        submit_file(page, "lane,cost\nDAL-LAX,2468\n", "correction.csv")
+        expect_state(page, "Waiting. “correction.csv” of TIME")
+        with contextlib.suppress(UnavailableError):  # Too few neighbors may be running to store the close.
+            clients[0].close_session(session_id)
+    clients[0].wait_for_result(session_id, TIMEOUT_SECONDS)
+    for _ in range(2):
+        expect(get_rows(page, "Lanes").first).to_contain_text("1,357.00")
+        expect_state(
+            page, "Too late. “correction.csv” of TIME does not count. ...“first.csv” of TIME is in this"
+        )
+        expect(page.locator("main .success")).to_have_count(0)
+        expect(page.locator("nav [aria-current]")).to_contain_text("last change too late")
+        page.reload()
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_lost_answer_is_an_error_only_until_the_file_is_known_to_be_stored(page, clients, is_stored):
+    def lose_answer(route):
+        if route.request.method != "PUT":
+            return route.fallback()
+        if is_stored:
+            route.fetch()
+        return route.fulfill(status=503, json={"error": "it may or may not count; retry"})
+
+    session_id = open_committed_session(page, clients, f"lost answer {is_stored}", 1700 + is_stored * 400)
+    page.route("**/input?*", lose_answer)
+    submit_file(page, f"lane,cost\nDAL-LAX,{3300 + is_stored * 400}\n", "second.csv")
+    if not is_stored:
+        expect(page.get_by_role("status")).to_contain_text("second.csv was not confirmed.")
+        expect_state(page, "Committed. “first.csv”")
+        page.unroute("**/input?*")
         click_button(page, "Submit")
-        expect(state).to_contain_text("Pending. Other members have not confirmed")
-        expect(state).to_contain_text("Keep your node running")
-        expect(link).to_contain_text("pending")
-    expect(state).to_contain_text("Committed. Other members hold its shares, so it counts even if you switch")
-    expect(link).to_contain_text("1 · submitted")
-    page.once("dialog", lambda dialog: dialog.accept())
-    click_button(page, "Withdraw")
-    expect(link).to_contain_text("not submitted")
-    expect(state).to_be_empty()
+    expect_state(page, "Committed. “second.csv”")
+    submit_peer_costs(clients, session_id, 1100 + is_stored * 400)
+    clients[0].close_session(session_id)
+    expect_state(page, "“second.csv” of TIME is in this result.")
+    assert "may or may not" not in page.locator("main").inner_text()
+
+
+def test_report_of_a_file_lasts_only_as_long_as_its_submission(page, clients):
+    session_id = open_committed_session(page, clients, "replaced", 2111)
+    expect(page.locator("main")).to_contain_text("first.csv has 1 lane")
+    clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,2222\n")
+    expect_state(page, "Committed. Your correction of TIME counts")
+    expect(get_rows(page, "Your submission")).to_have_text(["DAL-LAX2,222.00"])
+    expect(page.locator("main")).not_to_contain_text("first.csv")
 
 
 def test_unconfirmed_withdrawal_does_not_look_final_after_a_reload(page, cluster, clients):
-    session_id = clients[0].create_session(create_spec("unconfirmed", "1"))
-    clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,1900\n")
-    show_session(page, session_id)
+    open_committed_session(page, clients, "unconfirmed", 1900)
     card = page.get_by_role("region", name="Your submission")
-    expect(card).to_contain_text("1,900.00")
     page.once("dialog", lambda dialog: dialog.accept())
     with pause_nodes(cluster.nodes[1:]):
         click_button(page, "Withdraw")
-        expect(card).to_contain_text("Pending.")
+        expect_state(page, "Your withdrawal of TIME is not confirmed yet.")
         page.reload()
-        expect(card.get_by_text("Your withdrawal is not confirmed")).to_be_visible()
+        expect_state(page, "Your withdrawal of TIME is not confirmed yet. ...“first.csv”")
+        expect(card).not_to_contain_text("Loading")
         expect(card.get_by_text("You have submitted nothing")).to_be_hidden()
+    expect_state(page, "Withdrawn. Your withdrawal of TIME holds")
     expect(card.get_by_text("You have submitted nothing")).to_be_visible()
-    expect(card.get_by_text("Your withdrawal is not confirmed")).to_be_hidden()
     expect(card.get_by_role("button", name="Withdraw")).to_be_hidden()
+    expect(page.locator("nav [aria-current]")).to_contain_text("not submitted")
 
 
-def test_error_of_a_withdrawal_without_an_answer_ends_with_its_commit(page, clients):
-    session_id = clients[0].create_session(create_spec("unanswered", "1"))
-    clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,4900\n")
-    show_session(page, session_id)
-    expect(card := page.get_by_role("region", name="Your submission")).to_contain_text("Committed.")
+@pytest.mark.parametrize("next_request", ["withdrawal", "submission"])
+def test_error_of_a_withdrawal_ends_with_the_next_request(page, clients, next_request):
+    session_id = open_committed_session(page, clients, next_request, 4000 + 400 * (next_request < "t"))
+    card = page.get_by_role("region", name="Your submission")
     page.once("dialog", lambda dialog: dialog.accept())
-    page.route("**/input*", lambda route: route.abort())
+    page.route(
+        "**/input?*", lambda route: route.abort() if route.request.method == "DELETE" else route.fallback()
+    )
     click_button(page, "Withdraw")
     expect(card).to_contain_text("Your node does not answer")
-    page.unroute("**/input*")
-    clients[0].withdraw_input(session_id)
-    expect(card).to_contain_text("You have submitted nothing")
-    expect(card).not_to_contain_text("Your node does not answer")
-    expect(card.get_by_role("button", name="Withdraw")).to_be_hidden()
-
-
-@pytest.mark.parametrize("client_name", ["dashboard", "script"])
-def test_error_of_a_withdrawal_ends_with_the_next_submission(page, clients, client_name):
-    def fail_withdrawal(route):
-        if route.request.method != "DELETE":
-            return route.fallback()
-        return route.fulfill(status=503, json={"error": "too few members answered; retry"})
-
-    session_id = clients[0].create_session(create_spec(client_name, "1"))
-    text = f"lane,cost\nDAL-LAX,{100 * len(client_name) + 2000}\n"
-    clients[0].submit_file(session_id, text.encode())
-    show_session(page, session_id)
-    card = page.get_by_role("region", name="Your submission")
-    expect(card).to_contain_text("DAL-LAX")
-    page.once("dialog", lambda dialog: dialog.accept())
-    page.route("**/input*", fail_withdrawal)
-    click_button(page, "Withdraw")
-    expect(card).to_contain_text("Too few members answered")
-    if client_name == "script":
-        clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,4400\n")
+    if next_request == "withdrawal":
+        clients[0].withdraw_input(session_id)
     else:
-        select_file(page, text)
-        click_button(page, "Submit")
-    expect(card).not_to_contain_text("Too few members answered")
+        submit_file(page, "lane,cost\nDAL-LAX,4900\n")
+    expect(card).not_to_contain_text("Your node does not answer")
+    expect(card.get_by_role("button", name="Withdraw")).to_be_visible(visible=next_request == "submission")
 
 
-def test_rejection_does_not_rely_on_a_poll_from_before_the_acknowledgement(page, clients):
-    session_id = clients[0].create_session(create_spec("stale-poll", "1"))
-    clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,3100\n")
-    methods = []
-
-    def report_pending_until_upload(route):
-        if "PUT" in methods:
-            return route.fallback()
-        return route.fulfill(json=route.fetch().json() | {"input_state": "pending"})
-
-    page.on("request", lambda request: methods.append(request.method))
-    page.route(lambda url: f"/v1/sessions/{session_id}?" in url, report_pending_until_upload)
-    show_session(page, session_id)
-    expect(page.locator(".input-state")).to_contain_text("Pending.")
+def test_rejection_follows_the_submission_that_counts(page, clients):
+    session_id = open_committed_session(page, clients, "rejection", 3100)
     select_file(page, "lane,cost\nDAL-LAX,99999\n")
-    click_button(page, "Submit")
-    rejection = page.get_by_role("status").filter(has_text="was not submitted.")
-    assert "Your earlier submission still counts." in rejection.inner_text()
+    expect(page.get_by_role("status")).to_contain_text(
+        re.compile(f"“first.csv” of {TIME_PATTERN} still counts")
+    )
+    clients[0].withdraw_input(session_id)
+    expect(page.get_by_role("status")).to_contain_text(
+        "input.csv cannot be submitted. You have no submission."
+    )
 
 
-def test_pending_state_allows_for_an_input_that_was_committed_before_a_restart(page, cluster, clients):
-    session_id = clients[0].create_session(create_spec("restarted", "1"))
-    clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,250\n")
-    show_session(page, session_id)
-    expect(state := page.locator(".input-state")).to_contain_text("Committed.")
+def test_input_that_was_committed_before_a_restart_is_not_called_lost(page, cluster, clients):
+    open_committed_session(page, clients, "restarted", 250)
     with pause_nodes(cluster.nodes[1:]):
         stop_node(cluster.nodes[0], signal.SIGKILL)
         with contextlib.suppress(UnavailableError):  # It cannot become ready without its neighbors.
             cluster.start([cluster.nodes[0].name], timeout_seconds=0)
-        expect(state).to_contain_text("Pending.")
-        assert "not since your node started. One that they confirmed before still holds" in state.inner_text()
-    expect(state).to_contain_text("Committed.")
+        expect_state(
+            page, "Pending. ...not since your node started. One that they confirmed before still holds"
+        )
+    expect_state(page, "Committed. “first.csv”")

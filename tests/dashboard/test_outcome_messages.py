@@ -1,10 +1,8 @@
 """The dashboard says what has become of a request, an input and a constraint."""
 
-import re
 import shutil
 import signal
 
-import pytest
 from playwright.sync_api import expect
 
 from peermean.statistics.profit.fleet import Fleet, FleetLane
@@ -32,52 +30,6 @@ def get_submission_card(page):
 def finish_session(clients, session_id):
     clients[0].close_session(session_id)
     return clients[0].wait_for_result(session_id, TIMEOUT_SECONDS)
-
-
-def test_error_of_a_pending_submission_ends_with_its_commit(page, clients):
-    def commit_and_fail(route):
-        if route.request.method != "PUT":
-            return route.fallback()
-        route.fetch()
-        return route.fulfill(status=503, json={"error": "too few members have confirmed the input; retry"})
-
-    show_session(page, session_id := clients[0].create_session(create_spec("late", "1")))
-    page.route("**/input*", commit_and_fail)
-    select_file(page, "lane,cost\nDAL-LAX,900\n")
-    click_button(page, "Submit")
-    expect(page.locator(".input-state")).to_contain_text("Committed.")
-    expect(page.get_by_role("button", name="Submit", exact=True)).to_be_enabled()
-    submit_peer_costs(clients, session_id, 1100)
-    finish_session(clients, session_id)
-    expect(page.locator("main h1")).to_contain_text("done")
-    assert "few members have confirmed" not in page.locator("main").inner_text()
-
-
-@pytest.mark.parametrize("method", ["PUT", "DELETE"])
-def test_error_of_a_pending_request_ends_when_the_node_has_finished_it(page, clients, method):
-    def apply_and_fail(route):
-        if route.request.method != method:
-            return route.fallback()
-        route.fetch()
-        return route.fulfill(status=503, json={"error": "it may or may not count; retry"})
-
-    def report_pending(route):
-        route.fulfill(json=route.fetch().json() | {"input_state": "pending"})
-
-    session_id = clients[0].create_session(create_spec(f"pending {method}", "1"))
-    clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,%d\n" % (700 * len(method)))
-    show_session(page, session_id)
-    expect(get_submission_card(page)).to_contain_text("DAL-LAX")
-    page.route("**/input*", apply_and_fail)
-    page.route(status_pattern := re.compile(rf"/sessions/{session_id}\??$"), report_pending)
-    page.on("dialog", lambda dialog: dialog.accept())
-    select_file(page, "lane,cost\nDAL-LAX,3300\n")
-    click_button(page, "Submit" if method == "PUT" else "Withdraw")
-    expect(page.locator("main")).to_contain_text("may or may not count")
-    expect(page.locator(".input-state")).to_contain_text("Pending.")
-    page.unroute(status_pattern)
-    expect(page.locator("main")).not_to_contain_text("may or may not count")
-    expect(page.get_by_role("button", name="Withdraw")).to_be_visible(visible=method == "PUT")
 
 
 def test_submission_to_a_profit_session_shows_the_cost_or_names_the_preferred_price(page, clients):
@@ -135,13 +87,12 @@ def test_committed_input_is_not_called_missing_after_a_lost_disk(browser, cluste
     wait_until(lambda: clients[1].wait_for_announcement(session_id).input_state == "committed")
     with open_page(browser, node, node.api_url) as page:
         show_session(page, session_id)
-        expect(card := get_submission_card(page)).to_contain_text("Committed.")
-        expect(card).not_to_contain_text("Loading")
+        expect(page.locator(".input-state")).to_contain_text("Committed.")
+        expect(card := get_submission_card(page)).not_to_contain_text("Loading")
         assert "submitted nothing" not in card.inner_text()
         assert "not submitted" not in page.locator("nav [aria-current]").inner_text()
         select_file(page, "lane,cost\nDAL-LAX,99999\n")
-        click_button(page, "Submit")
-        rejection = page.get_by_role("status").filter(has_text="was not submitted.")
+        rejection = page.get_by_role("status").filter(has_text="cannot be submitted.")
         assert "Your earlier submission still counts." in rejection.inner_text()
         page.goto(f"{node.api_url}/#/members")
         expect(page.get_by_role("region", name="Neighbors")).to_be_visible()

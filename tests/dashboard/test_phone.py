@@ -113,44 +113,26 @@ def test_search_ignores_separators_case_and_accents(result_id, phone_page):
         expect(get_rows(phone_page, "Lanes").get_by_role("button")).to_have_text(expected)
 
 
-def test_confirmation_lasts_only_as_long_as_its_submission(phone_page, clients):
-    session_id = clients[0].create_session(create_spec("confirmation", "1"))
-    client, status = clients[CARRIER_INDEX], phone_page.get_by_role("status")
-    phone_page.on("dialog", lambda dialog: dialog.accept())
-    tap_session(phone_page, session_id)
-    for change_submission in (
-        lambda: tap_button(phone_page, "Withdraw"),
-        lambda: client.withdraw_input(session_id),
-        lambda: client.submit_file(session_id, b"lane,cost\nDAL-LAX,2222\n"),
-    ):
-        submit_cost(phone_page, 2111)
-        expect(status).to_contain_text("Submitted 1 lane")
-        for _ in range(2):
-            phone_page.wait_for_event("response", lambda response: response.status == 304)
-        expect(status).to_contain_text("Submitted 1 lane")
-        change_submission()
-        expect(status).to_be_empty()
-
-
-@pytest.mark.usefixtures("result_id")  # Without an earlier session, the page opens the new one by itself.
 def test_rejection_says_which_submission_counts(phone_page, clients):
     clients[0].create_session(create_spec("rejection", "1"))
     phone_page.get_by_role("link", name="rejection · 1 awaits your costs").tap()
     expect(phone_page.locator("main h1")).to_contain_text("rejection")
     status = phone_page.get_by_role("status")
-    submit_cost(phone_page, "abc", "<i>first.csv")
-    expect(status).to_contain_text("<i>first.csv was not submitted. You have no submission. Row 2")
+    select_file(phone_page, "lane,cost\nDAL-LAX,23\n", "<i>first.csv")
+    expect(status).to_contain_text("<i>first.csv cannot be submitted. You have no submission. Row 2")
     submit_cost(phone_page, 2333)
-    expect(status).to_contain_text("Submitted 1 lane")
-    submit_cost(phone_page, 23330, "correction.csv")
-    expect(status).to_contain_text("correction.csv was not submitted. Your earlier submission still counts.")
+    expect(phone_page.locator(".input-state")).to_contain_text("Committed.")
+    select_file(phone_page, "lane,cost\nDAL-LAX,23330\n", "correction.csv")
+    expect(status).to_contain_text(re.compile("correction.csv cannot be submitted. .* still counts."))
     expect(get_rows(phone_page, "Your submission")).to_have_text(["DAL-LAX2,333.00"])
+    assert phone_page.evaluate("document.documentElement.scrollWidth <= innerWidth")
 
 
 def test_page_recovers_from_an_interrupted_tunnel(phone_page, forwarder, clients):
     session_id = clients[0].create_session(create_spec("tunnel", "1"))
     tap_session(phone_page, session_id)
     select_file(phone_page, "lane,cost\nDAL-LAX,2444\n")
+    expect(phone_page.locator("main")).to_contain_text("Nothing is submitted yet")
     forwarder.is_forwarding = False
     expect(phone_page.get_by_role("alert")).to_contain_text("check your tunnel")
     tap_button(phone_page, "Submit")

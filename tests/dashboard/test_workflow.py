@@ -22,13 +22,7 @@ from tests.dashboard.support import (
     show_session,
     submit_peer_costs,
 )
-from tests.node.support import MEMBER_COUNT, TIMEOUT_SECONDS, finish_session, open_session, wait_until
-
-
-def fill_option_twice(page, label, values):
-    click_button(page, f"Add another {label.lower()}")
-    for field, value in zip(page.get_by_label(label, exact=True).all(), values, strict=True):
-        field.fill(value)
+from tests.node.support import MEMBER_COUNT, TIMEOUT_SECONDS, finish_session, open_session
 
 
 def test_sign_in_needs_the_token_and_keeps_it_out_of_the_url(page, cluster):
@@ -67,15 +61,13 @@ def test_session_from_announcement_to_result(page, clients):
     assert download_file(page, "Template (csv)") == clients[0].get_template(session_id)
 
     select_file(page, f"lane;rate\n{MARKUP_LANE};1.800,00\nDAL-LAX;9000\n")
-    page.get_by_text("Column mapping and read options").click()
-    page.get_by_label("Cost column", exact=True).fill("rate")
-    click_button(page, "Submit")
+    click_button(page, "rate")
     expect(page.get_by_role("status")).to_contain_text(
         "Row 3, lane 'DAL-LAX': rate 9000 is outside the range"
     )
+    expect(page.get_by_role("button", name="Submit", exact=True)).to_be_disabled()
     select_file(page, f"lane;rate\n{MARKUP_LANE};1.800,00\nDAL-LAX;900\n")
-    click_button(page, "Dry run")
-    expect(page.get_by_role("status")).to_contain_text("Dry run: 2 lanes from 2 rows")
+    expect(page.locator("main")).to_contain_text("2 lanes from 2 rows. Nothing is submitted yet.")
     assert not clients[0].get_session(session_id).has_input
     click_button(page, "Submit")
     expect(get_rows(page, "Your submission")).to_have_text([f"{MARKUP_LANE}1,800.00", "DAL-LAX900.00"])
@@ -134,79 +126,16 @@ def test_announcement_from_a_spreadsheet_needs_a_new_period_and_a_future_close(p
     assert [session.topic for session in clients[0].list_sessions()].count("bulk") == 1
 
 
-def test_read_options_report_and_errors_are_visible(page, clients):
-    page.set_viewport_size({"width": 1280, "height": 600})
-    session_id = clients[0].create_session(create_spec("options", "2027-01"))
-    show_session(page, session_id)
-    page.get_by_text("Column mapping and read options").click()
-    select_file(page, "lane,rate,type,unit\nDAL-LAX,820,van,a\nDAL-LAX,700,van,b\nX,5,van,a\n")
-    click_button(page, "Submit")
-    expect(page.locator("main .error")).to_be_in_viewport(ratio=1)
-    expect(page.locator("main .error")).to_contain_text("“Cost column”")
-    page.get_by_label("Cost column", exact=True).fill("rate")
-    page.get_by_label("Unknown lanes").select_option("skip")
-    fill_option_twice(page, "Filter column", ["type", "unit"])
-    fill_option_twice(page, "Filter value", ["van", "a"])
-    click_button(page, "Submit")
-    expect(page.get_by_role("status")).to_contain_text(
-        "Submitted 1 lane from 2 rows (1 skipped, 1 filtered out)"
-    )
-    expect(page.get_by_role("status").locator("tbody tr")).to_contain_text(["not in the session's catalog"])
-    expect(get_rows(page, "Your submission")).to_have_text(["DAL-LAX820.00"])
-    for cost in (950, 960):  # The first can coincide with the change of the session's `has_input`.
-        expect(page.locator("nav [aria-current]")).not_to_contain_text("not submitted")
-        clients[0].submit_file(session_id, f"lane,cost\nDAL-LAX,{cost}\n".encode())
-        expect(get_rows(page, "Your submission")).to_have_text([f"DAL-LAX{cost}.00"])
-    page.once("dialog", lambda dialog: dialog.accept())
-    click_button(page, "Withdraw")
-    expect(page.get_by_role("region", name="Your submission")).to_contain_text("You have submitted nothing")
-    assert not clients[0].get_session(session_id).has_input
-
-
-def test_repeated_options_add_cost_columns_and_read_several_sheets(page, clients, tmp_path):
-    workbook = openpyxl.Workbook()
-    for name, lanes in (("East", [MARKUP_LANE]), ("West", ["DAL-LAX", "X"])):
-        sheet = workbook.create_sheet(name)
-        for row in (["lane", "linehaul", "fuel"], *([lane, 1500, 234] for lane in lanes)):
-            sheet.append(row)
-    workbook.save(tmp_path / "costs.xlsx")
-    show_session(page, clients[0].create_session(create_spec("sheets", "2027-01")))
-    page.get_by_label("Cost file").set_input_files(tmp_path / "costs.xlsx")
-    page.get_by_text("Column mapping and read options").click()
-    page.get_by_label("Unknown lanes").select_option("skip")
-    fill_option_twice(page, "Cost column", ["linehaul", "fuel"])
-    fill_option_twice(page, "Sheet", ["East", "West"])
-    click_button(page, "Submit")
-    expect(get_rows(page, "Your submission")).to_have_text([f"{MARKUP_LANE}1,734.00", "DAL-LAX1,734.00"])
-    expect(page.get_by_role("status").locator("td")).to_contain_text(["West", "3", "X"])
-
-
 def test_limited_volume_is_listed_with_the_value_that_counts(page, clients):
     fields = {"mode": "protected", "statistics": ["weighted_mean"], "max_volume": 50}
     show_session(page, clients[0].create_session(create_spec("limits", "1", **fields)))
     select_file(page, "lane,cost,volume\nDAL-LAX,3579,70\n")
+    card = page.get_by_role("region", name="Submit your costs")
+    expect(card.get_by_role("row").filter(has_text="Volume70")).to_have_text("DAL-LAXVolume70.0050.00")
     click_button(page, "Submit")
-    expect(page.get_by_role("status").locator("td")).to_have_text(["DAL-LAX", "Volume", "70.00", "50.00"])
-    expect(page.get_by_role("status")).to_contain_text("59 of 60 sessions a year remain")
-
-
-def test_changed_range_is_submitted_after_an_approval(page, clients):
-    text = "lane,cost\nSEA-PDX,2579\n"
-    first_id, second_id = (
-        clients[0].create_session(
-            create_spec("terms", str(limit), lanes=[{"lane": "SEA-PDX", "min": 100, "max": limit}])
-        )
-        for limit in (6000, 3000)
-    )
-    clients[0].preview_file(first_id, text.encode())
-    show_session(page, second_id)
-    select_file(page, text)
-    click_button(page, "Submit")
-    expect(page.locator("main .error")).to_contain_text(f"set “Approve terms” to {second_id[:16]}")
-    page.get_by_text("Column mapping and read options").click()
-    page.get_by_label("Approve terms", exact=True).fill(second_id[:16])
-    click_button(page, "Submit")
-    assert wait_until(lambda: clients[0].get_session(second_id).has_input)
+    expect(card).to_contain_text("input.csv has 1 lane")
+    expect(card.locator("td")).to_have_text(["DAL-LAX", "Volume", "70.00", "50.00"])
+    expect(card).to_contain_text("59 of 60 sessions a year remain")
 
 
 def test_rejection_after_the_close_stays_beside_the_result(page, clients):
@@ -225,8 +154,9 @@ def test_rejection_after_the_close_stays_beside_the_result(page, clients):
     click_button(page, "Submit")
     expect(get_rows(page, "Lanes").first).to_contain_text("1,357.00")
     expect(page.locator("main .error")).to_contain_text(
-        "corrected.csv was not submitted. Your earlier submission still counts. "
-        "Session late · 2027-01 is closed"
+        re.compile(
+            r"corrected.csv was not submitted. Your submission .* is in this result.\sSession late .* closed"
+        )
     )
 
 
@@ -255,14 +185,12 @@ def test_repeated_data_needs_explicit_consent(page, clients):
     clients[0].submit_file(first_id, b"lane,cost\nDAL-LAX,4321\n")
     show_session(page, second_id)
     select_file(page, "lane,cost\nDAL-LAX,4321\n")
-    click_button(page, "Submit")
     expect(page.get_by_role("status")).to_contain_text("repeats the submission to session tanker · 1")
     expect(page.get_by_role("status")).not_to_contain_text("allow_repeat")
     consent = page.get_by_label("Allow repeated data")
     consent.check()
     select_file(page, "lane,cost\nDAL-LAX,4321.00\n", "other.csv")
     expect(consent).not_to_be_checked()
-    click_button(page, "Submit")
     consent.check()
     click_button(page, "Submit")
     expect(get_rows(page, "Your submission")).to_have_text(["DAL-LAX4,321.00"])

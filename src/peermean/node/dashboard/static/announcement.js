@@ -19,9 +19,18 @@ import { formatSessionLabel } from "./guidance.js";
 import { showAnnouncedSession } from "./organizing.js";
 import { suggestNextPeriod } from "./periods.js";
 import { COPY_ROUTE, SESSION_ROUTE } from "./routes.js";
-import { readSelectedFile } from "./upload.js";
 
 const EXAMPLE = "lane,min,max,miles,equipment\nCHI-ATL,400,6000,716,dry van";
+
+async function readSelectedFile(fileInput) {
+  if (fileInput.files.length === 0) throw new Error("Choose a file first.");
+  try {
+    return await fileInput.files[0].arrayBuffer();
+  } catch {
+    fileInput.value = "";
+    throw new Error("The file has changed or cannot be read. Choose it again.");
+  }
+}
 
 function createIntroduction(sourceSpec) {
   if (sourceSpec)

@@ -1,6 +1,6 @@
 // The client of the node's HTTP API. The token stays in this tab's session storage.
 
-import { listSessionIds, registerSessions, translateError } from "./guidance.js";
+import { describeSilence, listSessionIds, registerSessions, translateError } from "./guidance.js";
 
 // Longer than the node waits for its disk.
 const DEFAULT_TIMEOUT_MILLISECONDS = 150_000;
@@ -40,7 +40,7 @@ async function sendRequest(path, { method = "GET", query = {}, body, headers, ti
     content = await response.blob();
   } catch {
     const advice = method === "GET" ? "" : " The request may not have taken effect; it is safe to repeat.";
-    throw new ApiError(0, `Your node does not answer.${advice}`);
+    throw new ApiError(0, describeSilence() + advice);
   }
   if (response.status >= 400) {
     const document = await parseJson(content).catch(() => ({}));
@@ -102,6 +102,12 @@ export async function findSession(sessionId, options) {
 export async function findActiveSession({ topic, period }) {
   const { sessions } = await requestJson("/sessions", { query: { topic, period, normalize: true } });
   return sessions.findLast(({ status }) => status !== "refused");
+}
+
+/** Resolve once the submission or withdrawal is stored. The session's status reports its progress. */
+export function sendInputRequest(session, options, fileName) {
+  const headers = { Prefer: "wait=0", ...(fileName && { "Peermean-File-Name": encodeURIComponent(fileName) }) };
+  return requestJson(`/sessions/${session.id}/input`, { ...options, headers });
 }
 
 /** Return the ID of the announced session. */

@@ -1,51 +1,51 @@
 // The entry point: sign-in, polling and routing by URL fragment.
 //
+// Until `peermean app` has joined an alliance, `app` has its setup document and there is no state.
 // The state is `{node, page, sessionId, session}` from the latest poll. `page` is one page of the session
 // list. `session` is that of the URL's `sessionId`, or null if the node does not know it. A view has an
 // `element`, and optionally `update(state)` for each change of the state and `poll()` for every poll.
 
 import { createAnnouncementView } from "./announcement.js";
 import { clearToken, findSession, hasToken, requestJson, setToken } from "./api.js";
-import { createBadge, createElement, createMessage, createNote, replaceChildren } from "./dom.js";
-import { createConnectionGuidance, registerSessions, translateError } from "./guidance.js";
+import { createBadge, createElement, createMessage, replaceChildren, showNotice, updateChildren } from "./dom.js";
+import {
+  createConnectionGuidance,
+  createGuidance,
+  isLightMember,
+  registerSessions,
+  setLightMember,
+  translateError,
+} from "./guidance.js";
 import { createMembersView } from "./members.js";
 import { createNavigation } from "./navigation.js";
+import { createOverview } from "./overview.js";
 import { ANNOUNCEMENT_ROUTE, COPY_ROUTE, getRouteSessionId, MEMBERS_ROUTE, SESSION_ROUTE } from "./routes.js";
 import { fetchSessionPage } from "./session-search.js";
 import { createSessionView } from "./session.js";
+import { createSetupView, findApp } from "./setup.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
 const POLL_OPTIONS = { timeoutMilliseconds: 5000 };
 
 const signInForm = document.querySelector("#sign-in");
 const signOutButton = document.querySelector("#sign-out");
+const quitButton = document.querySelector("#quit");
 const alerts = document.querySelector("#alerts");
 const navigation = createNavigation(refreshState);
+const showSetup = createSetupView(document.querySelector("#setup"), refreshState);
 
+let app = null;
 let state = null;
 let pollError = null;
 let lastContactTime = null;
-let latestRequestNumber = 0;
+let [latestRequestNumber, appliedRequestNumber] = [0, 0];
 let view = null;
-
-function createStartView() {
-  const element = createNote();
-  function update({ node, page: { sessions } }) {
-    if (sessions.length > 0) return location.replace(SESSION_ROUTE + sessions.at(-1).id);
-    if (navigation.getQuery().search) return replaceChildren(element, "No session matches the search.");
-    const nextStep = node.canAnnounce
-      ? createElement("a", { href: ANNOUNCEMENT_ROUTE }, "Announce the first one.")
-      : "When an organizer announces one, it appears here and you can submit your costs.";
-    replaceChildren(element, "No session has been announced yet. ", nextStep);
-  }
-  return { element, update };
-}
 
 function createView() {
   const [sessionId, sourceId] = [SESSION_ROUTE, COPY_ROUTE].map(getRouteSessionId);
-  if (sessionId) return createSessionView(sessionId);
+  if (sessionId) return createSessionView(sessionId, refreshState);
   if (sourceId || location.hash === ANNOUNCEMENT_ROUTE) return createAnnouncementView(sourceId);
-  return location.hash === MEMBERS_ROUTE ? createMembersView() : createStartView();
+  return location.hash === MEMBERS_ROUTE && !isLightMember() ? createMembersView() : createOverview();
 }
 
 function describeNode(node) {
@@ -54,7 +54,7 @@ function describeNode(node) {
   const status = node.ready && !pollError ? "ready" : "not ready";
   return [
     createElement("b", {}, node.name),
-    createElement("span", { class: "optional" }, ` · ${rosterSummary}`),
+    !isLightMember() && createElement("span", { class: "optional" }, ` · ${rosterSummary}`),
     " ",
     createBadge(pollError?.status === 0 ? "down" : status),
   ];
@@ -66,18 +66,20 @@ function createAlerts() {
   if (state === null) return [];
   const { storage_error: storageError, warnings } = state.node;
   return [
-    storageError &&
-      createMessage("error", `Your node cannot save data. Free or repair its disk. (${storageError})`),
-    warnings.map((warning) => createMessage("warning", translateError(warning))),
+    storageError && createGuidance("error", "Data cannot be saved.", `Free or repair the disk. (${storageError})`),
+    warnings.map((warning) => createGuidance("warning", "Needs attention.", translateError(warning))),
   ];
 }
 
 function renderPage() {
-  signInForm.hidden = hasToken();
-  signOutButton.hidden = !hasToken();
+  signInForm.hidden = hasToken() || isLightMember();
+  document.querySelector("#closed").hidden = hasToken() || !isLightMember();
+  signOutButton.hidden = !hasToken() || isLightMember();
+  quitButton.hidden = !hasToken() || !isLightMember();
+  showSetup(app);
   for (const element of document.querySelectorAll("#workspace, #menu")) element.hidden = state === null;
   document.body.classList.toggle("stale", pollError !== null);
-  replaceChildren(alerts, createAlerts());
+  updateChildren(alerts, createAlerts());
   if (state === null) return;
   replaceChildren(document.querySelector("#node-summary"), describeNode(state.node));
   navigation.update(state);
@@ -94,21 +96,22 @@ function renderPage() {
  */
 async function fetchNode(mayReadCosts = state?.node.canSubmit ?? false) {
   const node = await requestJson("/node", { ...POLL_OPTIONS, query: { own_costs: mayReadCosts } });
+  setLightMember(node.is_light === true);
   const isAdmin = node.token_role === "admin";
   const canSubmit = isAdmin || node.token_role === "submitter";
   if (canSubmit && !mayReadCosts) return fetchNode(true);
   return { ...node, canSubmit, isAdmin, canAnnounce: isAdmin && node.is_organizer };
 }
 
+/** The node is fetched last, so that its pending inputs are not older than the session's status. */
 async function fetchState() {
   const sessionId = getRouteSessionId(SESSION_ROUTE);
-  const [node, page, session] = await Promise.all([
-    fetchNode(),
+  const [page, session] = await Promise.all([
     fetchSessionPage(navigation.getQuery(), POLL_OPTIONS),
     sessionId && findSession(sessionId, POLL_OPTIONS),
   ]);
   registerSessions([...page.sessions, session]);
-  return { node, page, sessionId, session };
+  return { node: await fetchNode(), page, sessionId, session };
 }
 
 /** Fetch the state. The page is rendered only after a change, which preserves focus and selection. */
@@ -116,13 +119,18 @@ async function refreshState() {
   if (!hasToken()) return;
   const requestNumber = ++latestRequestNumber;
   const [{ value: newState, reason: error }] = await Promise.allSettled([fetchState()]);
-  if (!hasToken() || requestNumber !== latestRequestNumber) return;
-  const describeState = () => JSON.stringify([state, pollError?.message]);
+  const newApp = [0, 503].includes(error?.status) && state === null ? await findApp(POLL_OPTIONS) : null;
+  if (!hasToken() || requestNumber < appliedRequestNumber) return;
+  const describeState = () => JSON.stringify([state, app, pollError?.message]);
   const previousDescription = describeState();
-  if (error) {
+  [app, appliedRequestNumber] = [newApp?.state === "running" ? null : newApp, requestNumber];
+  if (app) {
+    setLightMember(true);
+    pollError = null;
+  } else if (error) {
     if (error.status === 401 || error.status === 403) signOut();
     if (error.status === 400) navigation.resetCursor(); // A node that lost its disk rejects a cursor.
-    pollError = error;
+    pollError = hasToken() || !isLightMember() ? error : null;
   } else {
     [state, pollError, lastContactTime] = [newState, null, new Date()];
     view?.poll?.();
@@ -137,10 +145,17 @@ async function pollState() {
 
 function signOut() {
   clearToken();
-  state = view = pollError = lastContactTime = null;
+  app = state = view = pollError = lastContactTime = null;
+  appliedRequestNumber = latestRequestNumber + 1;
   for (const element of document.querySelectorAll("#node-summary, #open-session, #notices, #links, main"))
     element.replaceChildren();
   renderPage();
+}
+
+async function quitApp() {
+  const warning = "Your costs are still being sent, or more is due. They may not count if you quit now. Quit anyway?";
+  if (state?.node.pending_inputs.length > 0 && !confirm(warning)) return;
+  await requestJson("/app/quit", { method: "POST" }).then(signOut, (error) => showNotice("error", error.message));
 }
 
 function handleRouteChange() {
@@ -162,6 +177,7 @@ signInForm.addEventListener("submit", (event) => {
   refreshState();
 });
 signOutButton.addEventListener("click", signOut);
+quitButton.addEventListener("click", quitApp);
 window.addEventListener("hashchange", handleRouteChange);
 handleRouteChange();
 setTimeout(pollState, POLL_INTERVAL_MILLISECONDS);

@@ -3,6 +3,8 @@
 import { createBadge, createElement, createMessage, formatIdentifier } from "./dom.js";
 
 const DOCTOR_ADVICE = "Ask your node's operator to run “peermean doctor” before the next session.";
+const TERMS_ADVICE = "Review the terms above, and approve them to go on";
+const LIGHT_KEY = "peermean-is-light";
 const EXCLUSIONS = [
   [/^no input/, "You had no committed submission at the close. Submit before the next session closes."],
   [/^an earlier session/, "Another session has counted you for this topic and period. No action is needed."],
@@ -23,6 +25,7 @@ const ERRORS = [
     "Your node lost its stored data and cannot tell whether it already contributed to $1. A second " +
       "contribution could reveal your costs, so it accepts none. You can submit to the next session.",
   ],
+  [/\. Review them with `peermean session terms`, and set approve_terms to \w+/, `. ${TERMS_ADVICE}`],
   [/\bpass allow_repeat\b/, "tick allow_repeat"],
   [/run `peermean session withdraw`/, "click “Withdraw”"],
   [/\bmax_upload_bytes\b/, "the upload limit in bytes"],
@@ -33,6 +36,28 @@ const TOKEN_PATTERN = /(?<!\w)'[^']*'|"[^"]*"|(?:session )?\b([0-9a-f]{64})\b|(\
 
 const sessionLabels = new Map();
 const controlLabels = new Map([["allow_repeat", "Allow repeated data"]]);
+
+/** The tab remembers the kind of member, for the messages about an app that has ended. */
+export function setLightMember(isLight) {
+  sessionStorage.setItem(LIGHT_KEY, isLight);
+}
+
+export function isLightMember() {
+  return sessionStorage.getItem(LIGHT_KEY) === "true";
+}
+
+export function getHostName() {
+  return isLightMember() ? "the app" : "your node";
+}
+
+export function describeSilence() {
+  return `${formatIdentifier(getHostName())} does not answer.`;
+}
+
+/** Return the cause in a translated error that asks for an approval of terms, or null. */
+export function findTermsRefusal(message) {
+  return message.includes(TERMS_ADVICE) ? message.slice(0, message.indexOf(TERMS_ADVICE)) : null;
+}
 
 export function formatSessionLabel({ topic, period }) {
   return `${topic} · ${period}`;
@@ -59,6 +84,7 @@ export function hasSubmitted({ has_input, input_state }) {
 export function describeParticipation(session) {
   const { status, input_state, is_counted } = session;
   if (input_state === "pending") return "pending";
+  if (session.latest_request?.state === "dropped" && is_counted !== false) return "last change too late";
   if (status === "open") return hasSubmitted(session) ? "submitted" : "not submitted";
   return is_counted === false ? "not counted" : null;
 }
@@ -93,29 +119,18 @@ export function translateError(message) {
   return translated.charAt(0).toUpperCase() + translated.slice(1);
 }
 
-function createGuidance(severity, title, text, reason, ...actions) {
+export function createGuidance(severity, title, text, reason, ...actions) {
   const details =
     reason && createElement("details", {}, createElement("summary", {}, "Technical reason"), reason);
   return createMessage(severity, createElement("b", {}, title), " ", text, ...actions, details);
-}
-
-/** Say whether switching the node off can change the member's input. */
-export function createInputStateGuidance({ input_state }) {
-  if (input_state === "pending") {
-    const text =
-      "Other members have not confirmed your latest submission or withdrawal, or not since your node started. " +
-      "One that they confirmed before still holds. Keep your node running.";
-    return createGuidance("warning", "Pending.", text);
-  }
-  const text = "Other members hold its shares, so it counts even if you switch your node off.";
-  return input_state === "committed" && createGuidance("success", "Committed.", text);
 }
 
 export function createDelayGuidance(session) {
   const isSaved = hasSubmitted(session) && session.input_state !== "pending";
   const ownInput = isSaved ? "Your submission is saved; do not send it again. " : "";
   const text =
-    `The session continues by itself when enough nodes answer. ${ownInput}Keep your node running. ` +
+    `The session continues by itself when enough nodes answer. ${ownInput}` +
+    (isLightMember() ? "" : "Keep your node running. ") +
     "If this lasts, ask the organizer to contact the members that are offline.";
   return createGuidance("warning", "Waiting for other members.", text, session.reason);
 }
@@ -125,38 +140,6 @@ export function createCancellationGuidance({ reason }) {
     "The organizer has cancelled this session. It ends without a result as soon as enough nodes are online " +
     "to agree, unless they have already agreed to compute it. No action is needed.";
   return createGuidance("warning", "Cancellation pending.", text, reason);
-}
-
-/** Say nothing if the session has, or will have, no result that counts the stored submission. */
-function describeStoredInput(session) {
-  const { has_input, input_state, status, is_counted, is_cancellation_pending } = session;
-  if (input_state === "pending") return "";
-  if (status === "refused" || is_cancellation_pending || (has_input && is_counted === false)) return "";
-  return hasSubmitted(session) ? "Your earlier submission still counts." : "You have no submission.";
-}
-
-/** After a lost connection or a server error, the node may have stored the file. */
-function isUncertain(error) {
-  return error.status === 0 || error.status >= 500;
-}
-
-function describeFailure({ fileName, error }) {
-  return `${fileName} was not ${isUncertain(error) ? "confirmed" : "submitted"}.`;
-}
-
-export function createRejectionGuidance(failure, session) {
-  const consequence = isUncertain(failure.error)
-    ? "Check “Your submission” for the one that counts."
-    : describeStoredInput(session);
-  return createGuidance("error", describeFailure(failure), `${consequence}\n${failure.error.message}`);
-}
-
-/** Return a text that stays true whatever happens to `session` afterwards. */
-export function describeLateRejection(failure, session) {
-  const consequence = isUncertain(failure.error)
-    ? "Check that session's “Your submission”."
-    : "It replaced no earlier submission.";
-  return `${formatSessionLabel(session)}: ${describeFailure(failure)} ${consequence}\n${failure.error.message}`;
 }
 
 /** `nextStep` says how to get a result for the period. */
@@ -172,20 +155,21 @@ export function createParticipationGuidance(result, memberName, hasOwnCosts) {
     const text =
       "Its stored data was lost or replaced, and it fetched this result from other members, who never " +
       "have your costs. Compare the download with your own file. The next session is not affected.";
-    const title = "Your costs were counted, but your node no longer has them.";
+    const title = `Your costs were counted, but ${getHostName()} no longer has them.`;
     return hasOwnCosts ? null : createGuidance("warning", title, text);
   }
   const reason = result.excluded[memberName];
   if (reason === undefined)
-    return createGuidance("info", "You were not a member then.", "Your node has verified this result.");
+    return createGuidance("info", "You were not a member then.", "This result has been verified.");
   const advice = EXCLUSIONS.find(([pattern]) => pattern.test(reason))?.[1] ?? "";
   return createGuidance("warning", "Your costs are not in this result.", advice, reason);
 }
 
 export function createConnectionGuidance(lastContactTime) {
   const age = lastContactTime ? `This page shows its state at ${lastContactTime.toLocaleTimeString()}. ` : "";
-  const text =
-    `${age}Start or resume the node (“peermean node run”), or check your tunnel to it. The page reconnects ` +
-    "by itself. Committed submissions count even while it is off.";
-  return createGuidance("error", "Your node does not answer.", text);
+  const advice = isLightMember()
+    ? "Start peermean again, and it opens a new page. Committed submissions count even while it is off."
+    : "Start or resume the node (“peermean node run”), or check your tunnel to it. The page reconnects by " +
+      "itself. Committed submissions count even while it is off.";
+  return createGuidance("error", describeSilence(), age + advice);
 }

@@ -50,8 +50,7 @@ export function createDeviationBar(percent, fullPercent = FULL_BAR_PERCENT) {
 }
 
 function describeAttributes(attributes) {
-  const describe = ([name, value]) =>
-    typeof value === "number" ? `${value.toLocaleString()} ${name}` : value;
+  const describe = ([name, value]) => (typeof value === "number" ? `${value.toLocaleString()} ${name}` : value);
   return Object.entries(attributes).map(describe).join(" · ");
 }
 

@@ -82,9 +82,11 @@ export function createNavigation(onQueryChange) {
       node.canAnnounce && createLink(ANNOUNCEMENT_ROUTE, "+ Announce a session"),
       sessionList,
       isPaged && createPager(),
-      createElement("h2", {}, "Neighbors"),
-      neighborList,
-      createLink(MEMBERS_ROUTE, "Participation report"),
+      !node.is_light && [
+        createElement("h2", {}, "Neighbors"),
+        neighborList,
+        createLink(MEMBERS_ROUTE, "Participation report"),
+      ],
     );
     if (focusedHash && !links.contains(document.activeElement))
       [...links.querySelectorAll("a")].find(({ hash }) => hash === focusedHash)?.focus({ preventScroll: true });
@@ -94,7 +96,7 @@ export function createNavigation(onQueryChange) {
   menuButton.addEventListener("click", () =>
     menuButton.setAttribute("aria-expanded", menuButton.getAttribute("aria-expanded") !== "true"),
   );
-  links.addEventListener("click", ({ target }) => {
+  document.querySelector("#navigation").addEventListener("click", ({ target }) => {
     if (target.closest("a")) menuButton.setAttribute("aria-expanded", false);
   });
   searchInput.addEventListener("input", () => selectPage([]));

@@ -1,28 +1,28 @@
-// How the node read a file: the saved options that applied, and the rows that do not count as they stand.
+// How a file was read: the rows and values that do not count as they stand.
 
-import {
-  createMessage,
-  createNote,
-  createNumberFormatter,
-  formatCount,
-  formatIdentifier,
-  formatInteger,
-} from "./dom.js";
+import { createCostFormatter, createMessage, createNote, formatCount, formatInteger } from "./dom.js";
 import { createLimitTable } from "./limits.js";
 import { PagedTable } from "./table.js";
 
 const PAGE_SIZE = 5;
 
-function createRowList(title, rows, count, columns) {
-  if (count === 0) return [];
+function createRowTable(rows, columns) {
   const locationColumns = [
     rows.some(({ sheet }) => sheet) && { title: "Sheet", key: "sheet", isText: true },
     { title: "Row", key: "row" },
   ].filter(Boolean);
-  return [
-    createMessage("warning", title, count > rows.length && ` The first ${rows.length} are listed.`),
-    new PagedTable([...locationColumns, ...columns], rows, PAGE_SIZE).element,
-  ];
+  return new PagedTable([...locationColumns, ...columns], rows, PAGE_SIZE).element;
+}
+
+export function createSkippedRowTable(rows) {
+  return createRowTable(rows, [
+    { title: "Content", key: "text", isText: true },
+    { title: "Reason", key: "reason", isText: true },
+  ]);
+}
+
+function createRowWarning(text, rows, count) {
+  return createMessage("warning", text, count > rows.length && ` The first ${rows.length} are listed.`);
 }
 
 export function describeRows(report) {
@@ -39,21 +39,15 @@ export function describeRows(report) {
   return `from ${formatCount(report.row_count, "row")}${details.length > 0 ? ` (${details.join(", ")})` : ""}`;
 }
 
-/** Return the elements that say which saved options applied, and which rows were skipped or stand out. */
+/** Return the elements that say which values are limited, and which rows were skipped or stand out. */
 export function createReadReport(spec, report) {
-  const formatCost = createNumberFormatter(spec.decimals);
-  const savedOptions = Object.entries(report.saved_options).map(
-    ([name, value]) => `${formatIdentifier(name)}: ${[value].flat().join(", ")}`,
-  );
+  const formatCost = createCostFormatter(spec);
   const { skipped_row_count: skippedCount, outlier_count: outlierCount } = report;
   const limitMessage =
     `${formatCount(report.limits.length, "value")} outside this session's limits will count as shown. ` +
     "Check them for typos; a correct value needs no action.";
   return [
-    report.limits.length > 0 && [
-      createMessage("warning", limitMessage),
-      createLimitTable(spec, report.limits),
-    ],
+    report.limits.length > 0 && [createMessage("warning", limitMessage), createLimitTable(spec, report.limits)],
     report.lane_count_without_band > 0 &&
       createNote(
         `${formatCount(report.lane_count_without_band, "lane")} without history may be limited too, `,
@@ -64,22 +58,22 @@ export function createReadReport(spec, report) {
         `Exposure budget: ${formatInteger(report.exposure.remaining_count)} of `,
         `${formatCount(report.exposure.budget, "session")} a year remain for nearly the same costs.`,
       ),
-    savedOptions.length > 0 &&
-      createNote(`Read with this topic's saved options. ${savedOptions.join("; ")}.`),
-    createRowList(`Skipped ${formatCount(skippedCount, "row")}.`, report.skipped_rows, skippedCount, [
-      { title: "Content", key: "text", isText: true },
-      { title: "Reason", key: "reason", isText: true },
-    ]),
-    createRowList(
-      `${formatCount(outlierCount, "row")} far from your other rows.`,
-      report.outliers,
-      outlierCount,
-      [
+    skippedCount > 0 && [
+      createRowWarning(`Skipped ${formatCount(skippedCount, "row")}.`, report.skipped_rows, skippedCount),
+      createSkippedRowTable(report.skipped_rows),
+    ],
+    outlierCount > 0 && [
+      createRowWarning(
+        `${formatCount(outlierCount, "row")} far from your other rows.`,
+        report.outliers,
+        outlierCount,
+      ),
+      createRowTable(report.outliers, [
         { title: "Lane", key: "lane", isText: true },
         { title: "Cost", key: "cost", format: formatCost },
         { title: "Your median", key: "median", format: formatCost },
         { title: "Counted", key: "is_counted", format: (isCounted) => (isCounted ? "yes" : "no") },
-      ],
-    ),
+      ]),
+    ],
   ].flat();
 }

@@ -45,11 +45,7 @@ function createSummary(result, { statistic, periods, lanes }, isCounted) {
       createTile("Your lanes", formatInteger(ownLaneCount), isCounted ? distribution : "not counted"),
     ],
     previousPeriod && createMedianTile(`Change since ${previousPeriod}`, listValues("change_percent")),
-    createTile(
-      "Lanes published",
-      formatInteger(listValues("benchmark").length),
-      `of ${formatInteger(lanes.length)}`,
-    ),
+    createTile("Lanes published", formatInteger(listValues("benchmark").length), `of ${formatInteger(lanes.length)}`),
     createTile(
       "Members counted",
       formatInteger(result.counted.length),
@@ -64,8 +60,7 @@ function describeCosts({ currency, cost_includes: costIncludes }) {
 }
 
 export async function createResultCards(session, spec, { name: memberName, canSubmit }) {
-  const getComparison = (statistic) =>
-    requestJson(`/sessions/${session.id}/comparison`, { query: { statistic } });
+  const getComparison = (statistic) => requestJson(`/sessions/${session.id}/comparison`, { query: { statistic } });
   const [result, firstComparison] = await Promise.all([
     getImmutableJson(`/sessions/${session.id}/result`),
     getComparison(listStatistics(spec)[0]),
@@ -85,10 +80,7 @@ export async function createResultCards(session, spec, { name: memberName, canSu
 
   function showHistory(onLoad) {
     const [lane, statistic] = [selectedLane, shownStatistic];
-    const history = createAsyncContainer(
-      () => createLaneHistory(session, lane, statistic, spec.decimals),
-      onLoad,
-    );
+    const history = createAsyncContainer(() => createLaneHistory(session, lane, statistic, spec.decimals), onLoad);
     historyContainer.replaceChildren(createCard(`History of ${lane}`, history));
   }
 
@@ -127,9 +119,7 @@ export async function createResultCards(session, spec, { name: memberName, canSu
     summary,
     createElement("div", { class: "columns" }, lanesCard.element, sidebar),
     notes.length > 0 && createMessage("info", notes.join("\n")),
-    result.protections?.has_bands &&
-      result.counted.includes(memberName) &&
-      createAppliedLimitsCard(session, spec),
+    result.protections?.has_bands && result.counted.includes(memberName) && createAppliedLimitsCard(session, spec),
     createEvidenceCard(session, result.excluded),
   ];
 }

@@ -1,166 +1,116 @@
 // The card with the member's stored submission. It follows changes from any client of the node.
 
-import { findSession, getSpec, requestChangedJson, requestJson } from "./api.js";
+import { getSpec, requestChangedJson, sendInputRequest } from "./api.js";
 import {
   createActionButton,
   createCard,
+  createCostFormatter,
   createElement,
   createNote,
-  createNumberFormatter,
   createToolbar,
   formatInteger,
   replaceChildren,
 } from "./dom.js";
-import { createInputStateGuidance, formatSessionLabel } from "./guidance.js";
+import { formatSessionLabel, getHostName } from "./guidance.js";
+import { getRequestKey } from "./request-state.js";
 import { PagedTable } from "./table.js";
 
 const PAGE_SIZE = 10;
 
+/** A rate per mile exposes a wrong column sooner than a cost does. */
+function addRates(spec, lanes) {
+  const milesByLane = new Map(spec.lanes.map(({ lane, attributes }) => [lane, attributes?.miles]));
+  return lanes.map((row) => ({
+    ...row,
+    rate: milesByLane.get(row.lane) > 0 ? row.cost / milesByLane.get(row.lane) : null,
+  }));
+}
+
 export function createLaneTable(spec, lanes) {
-  const isProfit = spec.objective?.type === "profit";
+  const [isProfit, rows] = [spec.objective?.type === "profit", addRates(spec, lanes)];
   const columns = [
     { title: "Lane", key: "lane", isText: true },
-    { title: isProfit ? "Preferred price" : "Cost", key: "cost", format: createNumberFormatter(spec.decimals) },
+    { title: isProfit ? "Preferred price" : "Cost", key: "cost", format: createCostFormatter(spec) },
+    rows.some(({ rate }) => rate !== null) && {
+      title: "Per mile",
+      key: "rate",
+      format: createCostFormatter({ ...spec, decimals: 2 }),
+    },
+    rows[0]?.volume != null && { title: isProfit ? "Weight" : "Volume", key: "volume", format: formatInteger },
   ];
-  if (lanes[0]?.volume != null)
-    columns.push({ title: isProfit ? "Weight" : "Volume", key: "volume", format: formatInteger });
-  return new PagedTable(columns, lanes, PAGE_SIZE).element;
+  return new PagedTable(columns.filter(Boolean), rows, PAGE_SIZE).element;
 }
 
 /**
- * Return the element, `setSession(session)`, `setWarnings(nodeWarnings)`, `poll()`, `forgetWithdrawal()`, and
- * `refresh()`, which resolves to whether the node holds a submission, or to undefined if it did not say.
- * `onChange` is called when a submission that the card has shown, or its absence, is outdated.
+ * Return the element, `update(session, nodeWarnings)` and `poll()`. `refreshState()` resolves once the
+ * session's status has been fetched again.
  */
-export function createSubmissionCard(session, onChange) {
-  const path = `/sessions/${session.id}/input`;
-  const subject = formatSessionLabel(session);
-  // The node stops showing a submission before its withdrawal is confirmed, and any tab may retry it. The
-  // value under this key is the ETag of the submission that was to be withdrawn.
-  const unconfirmedWithdrawalKey = `peermean-withdrawal-${session.id}`;
-  // Present if the input state `none` would show that this withdrawal has since been confirmed.
-  const awaitedWithdrawalKey = `peermean-awaited-withdrawal-${session.id}`;
+export function createSubmissionCard(initialSession, refreshState) {
+  const subject = formatSessionLabel(initialSession);
   const content = createElement("div", {}, createNote("Loading…"));
-  const absenceNote = createNote();
-  const output = createElement("div");
-  const withdrawButton = createActionButton("Withdraw", output, withdrawSubmission, {
-    hidden: true,
-    subject,
-  });
-  const toolbar = createToolbar(withdrawButton);
+  const [absenceNote, output] = [createNote(), createElement("div")];
+  const withdrawButton = createActionButton("Withdraw", output, withdrawSubmission, { hidden: true, subject });
   const standingNote = createNote("Your standing submission is pending. Withdraw to stop it for this period.");
-  standingNote.hidden = true;
-  const unconfirmedNote = createElement(
-    "p",
-    { hidden: true },
-    "Your withdrawal is not confirmed, so your submission may still count. Click “Withdraw” again.",
-  );
-  const inputStateElement = createElement("div", { class: "input-state" });
-  let inputState;
+  let session = initialSession;
   let isStandingPending = false;
-  let isWithdrawing = false;
   let etag; // Undefined before the first answer, and null without a submission.
   let showsError = false;
   let pendingLoad = null;
 
+  /** The error of a withdrawal that was stored anyway would contradict the state of that request. */
   async function withdrawSubmission() {
-    if (!confirm(`Withdraw your submission to ${subject}? You are not counted unless you submit again.`))
-      return;
-    localStorage.setItem(unconfirmedWithdrawalKey, String(etag));
-    setWithdrawalAwaited(inputState);
-    isWithdrawing = true;
-    try {
-      await requestJson(path, { method: "DELETE" });
-    } catch (error) {
-      const latestSession = error.status >= 500 && (await findSession(session.id).catch(() => null));
-      if (latestSession) setWithdrawalAwaited(latestSession.input_state);
-      throw error;
-    } finally {
-      isWithdrawing = false;
-    }
-    removeWithdrawalKeys();
-    await refresh();
+    if (!confirm(`Withdraw your submission to ${subject}? You are not counted unless you submit again.`)) return;
+    const requestKey = getRequestKey(session);
+    const [{ reason: error }] = await Promise.allSettled([sendInputRequest(session, { method: "DELETE" })]);
+    if (error?.status !== 0) await refreshState();
+    if (error && getRequestKey(session) === requestKey) throw error;
   }
 
-  /** If the node reports `none` for a withdrawal that has not succeeded, only a retry can confirm it. */
-  function setWithdrawalAwaited(state) {
-    if (state === "none") localStorage.removeItem(awaitedWithdrawalKey);
-    else localStorage.setItem(awaitedWithdrawalKey, "");
-  }
-
-  function removeWithdrawalKeys() {
-    for (const key of [unconfirmedWithdrawalKey, awaitedWithdrawalKey]) localStorage.removeItem(key);
-  }
-
-  /** Remove the traces of a failed withdrawal, which has since been confirmed or replaced. */
-  function forgetWithdrawal() {
-    removeWithdrawalKeys();
-    output.replaceChildren();
-    updateControls();
+  function updateControls() {
+    const { status, input_state: inputState, latest_request: request } = session;
+    const isWithdrawing = request?.kind === "withdrawal" && ["queued", "sending"].includes(request.state);
+    // The holders can have an input that this node has lost.
+    const mayHaveInput = etag != null || isStandingPending || ["pending", "committed"].includes(inputState);
+    absenceNote.textContent =
+      inputState === "committed"
+        ? `These costs count, but ${getHostName()} has no copy of them.`
+        : "You have submitted nothing.";
+    withdrawButton.hidden = status !== "open" || !mayHaveInput || isWithdrawing;
+    // Without a stored submission, a pending input is a withdrawal, or one that this node has lost.
+    absenceNote.hidden = inputState === "pending";
+    standingNote.hidden = etag !== null || !isStandingPending;
   }
 
   function showVersion(newEtag, element) {
-    const withdrawnEtag = localStorage.getItem(unconfirmedWithdrawalKey);
-    if (newEtag !== null && withdrawnEtag !== null && newEtag !== withdrawnEtag) forgetWithdrawal();
-    if (etag !== undefined && etag !== newEtag) onChange();
     [etag, showsError] = [newEtag, false];
     updateControls();
     content.replaceChildren(element);
   }
 
-  function updateControls() {
-    const isUnconfirmed = localStorage.getItem(unconfirmedWithdrawalKey) !== null;
-    // The holders can have an input that this node has lost.
-    const mayHaveInput = etag != null || isStandingPending || ["pending", "committed"].includes(inputState);
-    absenceNote.textContent =
-      inputState === "committed" ? "Your node has no copy of these costs." : "You have submitted nothing.";
-    withdrawButton.hidden = !mayHaveInput && !isUnconfirmed;
-    unconfirmedNote.hidden = !isUnconfirmed || etag !== null || inputState === "none";
-    // Without a stored submission, a pending input is a withdrawal, or one that this node has lost.
-    content.hidden = etag === null && (inputState === "pending" || !unconfirmedNote.hidden);
-    standingNote.hidden = etag !== null || !isStandingPending;
-  }
-
-  /** The node has a warning for each standing submission that it will retry. */
-  function setWarnings(warnings) {
-    isStandingPending = warnings.some((text) => text.startsWith(`standing submission to session ${session.id}`));
-    updateControls();
-  }
-
   async function loadSubmission() {
     try {
-      const change = await requestChangedJson(path, showsError ? null : etag);
-      if (change === null) return;
-      showVersion(change.etag, createLaneTable(await getSpec(session), change.document.lanes));
+      const change = await requestChangedJson(`/sessions/${session.id}/input`, showsError ? null : etag);
+      if (change !== null) showVersion(change.etag, createLaneTable(await getSpec(session), change.document.lanes));
     } catch (error) {
       if (error.status === 0) return; // The page's header reports a node that does not answer.
       if (error.status === 404) return showVersion(null, absenceNote);
       showsError = true;
-      content.replaceChildren(createNote(error.message));
+      replaceChildren(content, createNote(error.message));
     }
   }
 
   function poll() {
-    return (pendingLoad ??= loadSubmission().finally(() => (pendingLoad = null)));
+    pendingLoad ??= loadSubmission().finally(() => (pendingLoad = null));
   }
 
-  async function refresh() {
-    await pendingLoad; // Its answer may predate the caller's write.
-    await poll();
-    return showsError || etag === undefined ? undefined : etag !== null;
-  }
-
-  function setSession(latestSession) {
-    toolbar.hidden = latestSession.status !== "open";
-    const isAwaited = !isWithdrawing && localStorage.getItem(awaitedWithdrawalKey) !== null;
-    if (isAwaited && latestSession.input_state === "none") forgetWithdrawal();
-    if (inputState === latestSession.input_state) return;
-    inputState = latestSession.input_state;
-    replaceChildren(inputStateElement, createInputStateGuidance(latestSession));
+  /** The node has a warning for each standing submission that it will retry. */
+  function update(latestSession, warnings) {
+    if (getRequestKey(latestSession) !== getRequestKey(session)) output.replaceChildren();
+    session = latestSession;
+    isStandingPending = warnings.some((text) => text.startsWith(`standing submission to session ${session.id}`));
     updateControls();
   }
 
-  const notes = [unconfirmedNote, standingNote];
-  const element = createCard("Your submission", inputStateElement, content, notes, toolbar, output);
-  return { element, setSession, setWarnings, poll, refresh, forgetWithdrawal };
+  const element = createCard("Your submission", content, standingNote, createToolbar(withdrawButton), output);
+  return { element, update, poll };
 }

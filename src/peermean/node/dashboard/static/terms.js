@@ -51,7 +51,10 @@ function searchMarkets(markets, query) {
 }
 
 function createMarketTable({ markets, previous_period: previousPeriod }, valueColumns) {
-  const columns = [{ title: "ZIP code or town", key: "location", isText: true, format: formatLocation }, ...valueColumns];
+  const columns = [
+    { title: "ZIP code or town", key: "location", isText: true, format: formatLocation },
+    ...valueColumns,
+  ];
   const table = new PagedTable(columns, markets, PAGE_SIZE, { hasSearch: false });
   const oninput = ({ target }) => table.setRows(searchMarkets(markets, target.value));
   const changeCount = markets.filter((row) => row.old !== row.new).length;
@@ -71,7 +74,8 @@ function createMarketTable({ markets, previous_period: previousPeriod }, valueCo
 
 function describeReview({ previous_period: previousPeriod, changes, markets }) {
   const hasChanges = changes.length > 0 || markets.some((row) => row.old !== row.new);
-  if (previousPeriod === null || !hasChanges) return "Check what the organizer has set, before your costs are read under it.";
+  if (previousPeriod === null || !hasChanges)
+    return "Check what the organizer has set, before your costs are read under it.";
   const subject = changes.length > 0 ? formatCount(changes.length, "term") : "the markets";
   return `The organizer has changed ${subject} since you submitted for ${previousPeriod}.`;
 }
@@ -101,7 +105,9 @@ export async function createTermsCard(session, onApprove) {
       "Review the terms",
       createElement("p", {}, describeReview(review)),
       reasonContainer,
-      isOnlyForMarkets ? [marketTable, createElement("details", {}, createElement("summary", {}, "All other terms"), changeTable)] : [changeTable, marketTable],
+      isOnlyForMarkets
+        ? [marketTable, createElement("details", {}, createElement("summary", {}, "All other terms"), changeTable)]
+        : [changeTable, marketTable],
       createToolbar(
         createActionButton("Approve these terms", output, approveTerms, { class: "primary" }),
         createElement("small", {}, "An organizer that changes terms again and again can narrow down your costs."),

@@ -1,6 +1,6 @@
-// The card in which a member checks and submits a file.
+// The card in which a member drops a file, corrects its layout, checks the cost per lane and submits it.
 
-import { downloadFile, requestJson } from "./api.js";
+import { downloadFile, requestJson, sendInputRequest } from "./api.js";
 import {
   createActionButton,
   createCard,
@@ -9,146 +9,199 @@ import {
   createNote,
   createToolbar,
   formatCount,
-  formatTime,
   replaceChildren,
 } from "./dom.js";
-import { createRejectionGuidance } from "./guidance.js";
-import { createLimitTable } from "./limits.js";
-import { createReadOptions } from "./options.js";
+import { createFilePicker } from "./file-picker.js";
+import { findTermsRefusal, isLightMember } from "./guidance.js";
+import { createColumnEditor, createQuestions, listOptionPairs } from "./layout.js";
 import { createReadReport, describeRows } from "./read-report.js";
+import { isUncertain } from "./request-state.js";
 import { createLaneTable } from "./submission.js";
 
-export async function readSelectedFile(fileInput) {
-  if (fileInput.files.length === 0) throw new Error("Choose a file first.");
-  try {
-    return await fileInput.files[0].arrayBuffer();
-  } catch {
-    fileInput.value = "";
-    throw new Error("The file has changed or cannot be read. Choose it again.");
-  }
+function createIntroduction(session, { currency, cost_includes: costIncludes }, output) {
+  const createTemplateButton = (format) =>
+    createActionButton(`Template (${format})`, output, () => downloadFile(session, "template", format, { format }), {
+      class: "link",
+    });
+  const location = isLightMember() ? "stays on this computer" : "goes only to your own node";
+  return [
+    (currency || costIncludes) &&
+      createElement(
+        "p",
+        {},
+        currency && ["Costs are in ", createElement("b", {}, currency), ". "],
+        costIncludes && ["They include: ", createElement("b", {}, costIncludes)],
+      ),
+    createNote(
+      `The file ${location}, and nothing is submitted until you confirm. No export at hand? Fill in a `,
+      createTemplateButton("xlsx"),
+      " or ",
+      createTemplateButton("csv"),
+      ".",
+    ),
+  ];
+}
+
+/** Replace the children of `editor`, and keep the focus and the scroll position of its menus and rows. */
+function redrawEditor(editor, focusedLabel, ...children) {
+  const scrollLeft = editor.querySelector(".sample")?.scrollLeft ?? 0;
+  replaceChildren(editor, ...children);
+  editor.disabled = false;
+  editor.querySelector(".sample")?.scrollTo({ left: scrollLeft });
+  [...editor.querySelectorAll("select")]
+    .find(({ ariaLabel }) => ariaLabel === focusedLabel)
+    ?.focus({ preventScroll: true });
 }
 
 /**
- * Return the element, `handleSubmissionChange()` for when the stored submission changes, and
- * `showLateCommit(failure)`. `onSubmit(failure)` follows each attempt with `{fileName, error, isStored()}` or
- * null, and resolves to the session's status after it.
+ * Return the element, `checkFile()` to repeat the dry run, and `setSession(session)`.
+ *
+ * `listener.onFailure({fileName, error, isSubmission})` reports a file that was not accepted, and gets null
+ * before each attempt. The caller shows it in `failureElement`. `listener.onTermsRefusal(reason)` asks for an approval,
+ * and `listener.onSubmit(error)` resolves once the session's status has been fetched again.
  */
-export async function createUploadCard(session, spec, onSubmit) {
-  const fileInput = createElement("input", {
-    type: "file",
-    "aria-label": "Cost file",
-    onchange: handleFileChange,
-  });
-  const repeatCheckbox = createElement("input", { type: "checkbox" });
+export function createUploadCard(session, spec, failureElement, listener) {
+  const path = `/sessions/${session.id}`;
+  const picker = createFilePicker(selectFile);
+  const editor = createElement("fieldset");
+  const [checkOutput, receiptOutput, downloadOutput] = Array.from({ length: 3 }, () => createElement("div"));
+  const repeatCheckbox = createElement("input", { type: "checkbox", onchange: checkFile });
   const repeatLabel = createElement(
     "label",
     { hidden: true },
     repeatCheckbox,
     " Allow repeated data (can reveal it)",
   );
-  const output = createElement("div", { role: "status" });
-  const readOptions = await createReadOptions();
-  let previewNumber = 0; // A dry run is shown only while its number is the latest.
-  let changeCount = 0;
+  const submitButton = createElement("button", { type: "button", class: "primary", onclick: submitFile }, "Submit");
+  const toolbar = createToolbar(submitButton, repeatLabel);
+  // The file as the member sees it: `{name, body, layout}`. An answer about an earlier draft is dropped.
+  let draft = null;
+  let submittedFileName = null;
 
-  /** The consent to repeat data holds for one submission of one file. */
-  function resetConsent() {
-    repeatCheckbox.checked = false;
+  /** The consent to repeat data holds for one draft. */
+  function setDraft(newDraft) {
+    draft = newDraft;
+    picker.showFile(draft?.name ?? null);
+    toolbar.hidden = !draft?.layout?.confirmation;
+    submitButton.disabled = repeatCheckbox.checked = false;
     repeatLabel.hidden = true;
+    for (const output of [checkOutput, receiptOutput]) output.replaceChildren();
+    if (!draft) editor.replaceChildren();
+    listener.onFailure(null);
+    return draft;
   }
 
-  function handleFileChange() {
-    previewNumber++;
-    resetConsent();
-    output.replaceChildren();
+  async function selectFile(file) {
+    const newDraft = setDraft({ name: file.name });
+    replaceChildren(editor, createNote(createElement("span", { class: "spinner" }), "Reading the file…"));
+    // The bytes are kept, so the submitted file is the previewed one even if it is saved again meanwhile.
+    const body = await file.arrayBuffer().catch(() => null);
+    if (draft !== newDraft) return;
+    if (body === null) showLayoutError("The file cannot be read. Close it in other programs, and choose it again.");
+    else loadLayout({ name: file.name, body }, {});
   }
 
-  function handleSubmissionChange() {
-    changeCount++;
-    output.replaceChildren();
+  function showLayoutError(message, retry) {
+    const retryButton = retry && createToolbar(createElement("button", { type: "button", onclick: retry }, "Retry"));
+    redrawEditor(editor, null, createMessage("error", message), retryButton);
   }
 
-  function showLateCommit({ fileName }) {
-    const text = `${fileName} was not confirmed in time. “Your submission” shows what has been committed since.`;
-    replaceChildren(output, createMessage("warning", text));
+  async function loadLayout({ name, body }, options) {
+    const [newDraft, focusedLabel] = [setDraft({ name, body }), document.activeElement?.ariaLabel];
+    editor.disabled = true; // A choice holds only for the options that it was offered with.
+    const request = requestJson(`${path}/input/layout`, { method: "POST", query: listOptionPairs(options), body });
+    const [{ value: layout, reason: error }] = await Promise.allSettled([request]);
+    if (draft !== newDraft) return;
+    if (error) return showLayoutError(error.message, () => loadLayout(newDraft, options));
+    setDraft({ name, body, layout });
+    redrawEditor(editor, focusedLabel, createLayoutSteps(layout));
+    if (layout.confirmation) await checkFile();
   }
 
-  async function sendFile(method, resource) {
-    const query = [...readOptions.listOptions(), ...(repeatCheckbox.checked ? [["allow_repeat", true]] : [])];
-    const [file] = fileInput.files;
-    const body = await readSelectedFile(fileInput);
-    try {
-      return await requestJson(`/sessions/${session.id}/${resource}`, { method, query, body });
-    } catch (error) {
-      if (file === fileInput.files[0]) repeatLabel.hidden &&= !error.message.includes("Allow repeated data");
-      throw error;
+  function createLayoutSteps(layout) {
+    const onChoose = ({ changes }) => loadLayout(draft, { ...layout.options, ...changes });
+    return [
+      createQuestions(layout, false, onChoose),
+      createColumnEditor(layout, onChoose),
+      layout.confirmation && [
+        createElement(
+          "section",
+          { class: "step", "aria-label": "Your cost per lane" },
+          createElement("h3", {}, "Your cost per lane"),
+          createLaneTable(spec, layout.lanes),
+        ),
+        ...createQuestions(layout, true, onChoose),
+      ],
+    ];
+  }
+
+  function getQuery() {
+    return [...listOptionPairs(draft.layout.confirmation), ["allow_repeat", repeatCheckbox.checked]];
+  }
+
+  function showRefusal(error) {
+    const termsRefusal = findTermsRefusal(error.message);
+    submitButton.disabled = true;
+    if (termsRefusal) listener.onTermsRefusal(termsRefusal);
+    repeatLabel.hidden &&= !error.message.includes("Allow repeated data");
+  }
+
+  /** The dry run checks ranges, approvals and repeats. A file can be submitted while that has no answer. */
+  async function checkFile() {
+    if (!draft?.layout?.confirmation) return;
+    const checkedDraft = (draft = { ...draft });
+    submitButton.disabled = false;
+    listener.onFailure(null);
+    const request = requestJson(`${path}/preview`, { method: "POST", query: getQuery(), body: draft.body });
+    const [{ value: preview, reason: error }] = await Promise.allSettled([request]);
+    if (draft !== checkedDraft || (error && isUncertain(error))) return;
+    if (error) {
+      showRefusal(error);
+      return listener.onFailure({ fileName: draft.name, error });
     }
-  }
-
-  async function previewFile() {
-    const [number, fileName] = [++previewNumber, fileInput.files[0]?.name];
-    const [{ value: preview, reason: error }] = await Promise.allSettled([sendFile("POST", "preview")]);
-    if (number !== previewNumber) return;
-    if (error) throw error;
-    const summary = `${formatCount(preview.lanes.length, "lane")} ${describeRows(preview)} of ${fileName}`;
+    const summary = `${formatCount(preview.lanes.length, "lane")} ${describeRows(preview)}`;
     replaceChildren(
-      output,
-      createMessage("info", `Dry run: ${summary}. Nothing was submitted.`),
+      checkOutput,
       createReadReport(spec, preview),
-      createLaneTable(spec, preview.lanes),
+      createNote(`${summary}. Nothing is submitted yet.`),
     );
-  }
-
-  /** The file itself accounts for at most one change of the stored submission while the request waited. */
-  function createConfirmation(fileName, receipt, hasInput, concurrentChangeCount) {
-    if (!hasInput) return createMessage("warning", `${fileName} was stored, but has been withdrawn since.`);
-    if (concurrentChangeCount > 1) {
-      const text = `${fileName} was stored, but so was another change. Check “Your submission”.`;
-      return createMessage("warning", text);
-    }
-    const summary = `${formatCount(receipt.lane_count, "lane")} ${describeRows(receipt)} of ${fileName}`;
-    return [createMessage("success", `Submitted ${summary}.`), createReadReport(spec, receipt)];
   }
 
   async function submitFile() {
-    const [[file], initialChangeCount] = [fileInput.files, changeCount];
-    previewNumber++;
-    try {
-      const receipt = await sendFile("PUT", "input");
-      const { has_input: hasInput } = await onSubmit(null);
-      if (file === fileInput.files[0]) resetConsent();
-      const confirmation = createConfirmation(file.name, receipt, hasInput, changeCount - initialChangeCount);
-      replaceChildren(output, confirmation);
-    } catch (error) {
-      if (file === undefined) throw error;
-      const isStored = () => error.status >= 500 && changeCount > initialChangeCount;
-      const failure = { fileName: file.name, error, isStored };
-      const latestSession = await onSubmit(failure);
-      if (!latestSession.isSettled) replaceChildren(output, createRejectionGuidance(failure, latestSession));
-    } finally {
-      previewNumber++;
+    const submittedDraft = (draft = { ...draft });
+    const { name, body } = draft;
+    editor.disabled = submitButton.disabled = true;
+    listener.onFailure(null);
+    const request = sendInputRequest(session, { method: "PUT", query: getQuery(), body }, name);
+    const [{ value: receipt, reason: error }] = await Promise.allSettled([request]);
+    await listener.onSubmit(error);
+    if (draft === submittedDraft) {
+      editor.disabled = submitButton.disabled = false;
+      if (!error) setDraft(null);
+      else if (!isUncertain(error)) showRefusal(error);
     }
+    if (error) return listener.onFailure({ fileName: name, error, isSubmission: true });
+    submittedFileName = name;
+    const summary = `${name} has ${formatCount(receipt.lane_count, "lane")} ${describeRows(receipt)}.`;
+    replaceChildren(receiptOutput, createNote(summary), createReadReport(spec, receipt));
   }
 
-  const createTemplateButton = (format) =>
-    createActionButton(`Template (${format})`, output, () =>
-      downloadFile(session, "template", format, { format }),
-    );
+  /** A report is shown only while its file is the latest request. */
+  function setSession({ latest_request: request }) {
+    if (request && request.file_name !== submittedFileName) receiptOutput.replaceChildren();
+  }
+
+  setDraft(null);
   const element = createCard(
     "Submit your costs",
-    createNote(
-      "Choose your own CSV or Excel file, or fill in a template. The file goes only to your own node. ",
-      `A new file replaces it until ${spec.closes_at ? formatTime(spec.closes_at) : "the organizer closes the session"}.`,
-    ),
-    createToolbar(["xlsx", "csv"].map(createTemplateButton)),
-    createToolbar(
-      fileInput,
-      createActionButton("Dry run", output, previewFile),
-      createActionButton("Submit", output, submitFile, { class: "primary" }),
-      repeatLabel,
-    ),
-    output,
-    readOptions.element,
+    createIntroduction(session, spec, downloadOutput),
+    downloadOutput,
+    picker.element,
+    editor,
+    checkOutput,
+    failureElement,
+    toolbar,
+    receiptOutput,
   );
-  return { element, handleSubmissionChange, showLateCommit };
+  return { element, checkFile, setSession };
 }
