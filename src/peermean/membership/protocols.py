@@ -21,6 +21,10 @@ class Protocol:
     version: int
     max_lane_dealer_group_count: int
     """The groups of a shard over which the dealings of lane masks are spread."""
+    has_lane_masks_in_offers: bool
+    """Whether a snapshot offer contains its lane masks. Otherwise a signer requests those that it lacks."""
+    preferred_bundle_count: int
+    """Of a manifest. Each bundle has its own replicas, which costs frames but shortens the uploads."""
     has_organizer_limits: bool
     """Whether a policy may set `min_open_hours` and `approve_changed_terms`."""
     has_encrypted_store: bool
@@ -37,6 +41,8 @@ PROTOCOLS = {
         Protocol(
             version=6,
             max_lane_dealer_group_count=1,
+            has_lane_masks_in_offers=True,
+            preferred_bundle_count=4,
             has_organizer_limits=False,
             has_encrypted_store=False,
             has_light_passes=False,
@@ -45,6 +51,8 @@ PROTOCOLS = {
         Protocol(
             version=7,
             max_lane_dealer_group_count=8,
+            has_lane_masks_in_offers=False,
+            preferred_bundle_count=4,
             has_organizer_limits=True,
             has_encrypted_store=True,
             has_light_passes=True,
