@@ -21,8 +21,8 @@ class Protocol:
     version: int
     max_lane_dealer_group_count: int
     """The groups of a shard over which the dealings of lane masks are spread."""
-    has_lane_masks_in_offers: bool
-    """Whether a snapshot offer contains its lane masks. Otherwise a signer requests those that it lacks."""
+    has_abridged_offers: bool
+    """Whether a snapshot offer may omit its lane masks, which the signers normally have."""
     preferred_bundle_count: int
     """Of a manifest. Each bundle has its own replicas, which costs frames but shortens the uploads."""
     has_organizer_limits: bool
@@ -41,7 +41,7 @@ PROTOCOLS = {
         Protocol(
             version=6,
             max_lane_dealer_group_count=1,
-            has_lane_masks_in_offers=True,
+            has_abridged_offers=False,
             preferred_bundle_count=4,
             has_organizer_limits=False,
             has_encrypted_store=False,
@@ -51,7 +51,7 @@ PROTOCOLS = {
         Protocol(
             version=7,
             max_lane_dealer_group_count=8,
-            has_lane_masks_in_offers=False,
+            has_abridged_offers=True,
             preferred_bundle_count=4,
             has_organizer_limits=True,
             has_encrypted_store=True,
