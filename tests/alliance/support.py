@@ -78,7 +78,9 @@ class StaggeredAlliance:
     def announce_session(self, topic, period="2027-01", indexes=None, **fields):
         """Announce as member 0, and wait until the members `indexes`, by default all, know the session."""
         session_id = wait_until(
-            lambda: self.clients[0].create_session(create_document(topic, period, **fields))
+            lambda: self.clients[0].create_session(
+                create_document(topic, period, **fields), allow_repeat=True
+            )
         )
         for index in indexes or range(len(self.nodes)):
             self.clients[index].wait_for_announcement(session_id, TIMEOUT_SECONDS)

@@ -85,7 +85,7 @@ def test_lost_disk_after_an_amendment_repeats_no_input_and_no_announcement(tmp_p
 def test_member_with_a_replaced_key_is_not_counted_twice(tmp_path):
     with run_alliance(tmp_path) as alliance:
         first_id = alliance.announce_session("van")
-        alliance.submit_costs(first_id, range(6))
+        alliance.submit_costs(first_id, range(1, 6))  # Five members remain for the second session.
         alliance.finish_session(first_id)
         identities = {index: Identity.generate(alliance.nodes[index].name) for index in (5, 9)}
         members = open_directory(alliance.nodes[0]).load_latest_roster().members

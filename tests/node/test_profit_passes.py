@@ -280,7 +280,9 @@ def test_session_is_stalled_while_its_organizer_is_down(cluster, clients, tmp_pa
         assert all(lane.price == lane.starting_price for lane in report.lanes)
     arguments = "session", "prices", late_id, "--config", cluster.nodes[1].config_file
     assert "is stalled" in run_command(*arguments, "--wait", expected_code=ExitCode.UNAVAILABLE)
-    run_command(*arguments, "-o", tmp_path / "prices.csv")
+    run_command(*arguments, "-o", tmp_path / "prices.csv", expected_code=ExitCode.UNAVAILABLE)
+    assert not (tmp_path / "prices.csv").exists()
+    run_command(*arguments, "-o", tmp_path / "prices.csv", "--allow-incomplete")
     assert len((tmp_path / "prices.csv").read_text().splitlines()) == 1 + LANE_COUNT
 
     cluster.start()

@@ -3,7 +3,6 @@
 import msgspec
 import pytest
 
-from peermean.api.documents import AnnouncementQuery
 from peermean.cli.common import ExitCode
 from peermean.errors import ConflictError
 from tests.cli.support import run_command
@@ -27,9 +26,8 @@ def create_document(topic, maximum=6000, **fields):
     } | fields
 
 
-def announce_session(clients, document, allow_repeat=False):
-    query = AnnouncementQuery(allow_repeat=allow_repeat)
-    session_id = clients[0].create_session_from_file(msgspec.json.encode(document), query)
+def announce_session(clients, document):
+    session_id = clients[0].create_session(document)
     for client in clients:
         client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
     return session_id

@@ -63,7 +63,7 @@ def write_file(cluster, name, text, modified_at=None):
 def announce_session(cluster, topic, period="2027-01", minimum=400, maximum=6000, names="AB", **fields):
     lanes = [{"lane": name, "min": minimum, "max": maximum} for name in names]
     document = {"topic": topic, "period": period, "lanes": lanes} | fields
-    session_id = cluster.nodes[0].create_client().create_session(document)
+    session_id = cluster.nodes[0].create_client().create_session(document, allow_repeat=True)
     cluster.nodes[1].create_client().wait_for_announcement(session_id, TIMEOUT_SECONDS)
     return session_id
 

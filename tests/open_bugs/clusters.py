@@ -34,7 +34,9 @@ def update_config(node, **fields):
 
 
 def announce_session(clients, topic, period="2026-12", **fields):
-    session_id = wait_until(lambda: clients[0].create_session(create_document(topic, period, **fields)))
+    session_id = wait_until(
+        lambda: clients[0].create_session(create_document(topic, period, **fields), allow_repeat=True)
+    )
     for client in clients:
         client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
     return session_id

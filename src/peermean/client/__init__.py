@@ -103,10 +103,14 @@ class SessionRefusedError(PeermeanError):
 class Client(InputConnection):
     """One method for each route of the HTTP API. `Connection` describes the arguments."""
 
-    def create_session(self, spec: "SessionSpec | Mapping[str, Any]") -> str:
-        """Announce a session and return its identifier. Only an organizer's node can."""
+    def create_session(self, spec: "SessionSpec | Mapping[str, Any]", allow_repeat: bool = False) -> str:
+        """Announce a session and return its identifier. Only an organizer's node can.
+
+        Without `allow_repeat`, raise ConflictError if another session of the period is open.
+        """
+        query = msgspec.to_builtins(AnnouncementQuery(allow_repeat=allow_repeat))
         return self._request_document(
-            CreatedSession, "POST", "/v1/sessions", msgspec.json.encode(spec), "application/json"
+            CreatedSession, "POST", "/v1/sessions", msgspec.json.encode(spec), "application/json", query
         ).id
 
     def create_session_from_file(self, file: FileSource, query: AnnouncementQuery) -> str:
