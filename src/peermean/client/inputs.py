@@ -138,7 +138,7 @@ class InputConnection(Connection):
                 raise UnavailableError(f"the node no longer knows the request to session {session_id}; retry")
             if request.state == "committed":
                 return session
-            if request.state not in ("queued", "sending"):
+            if request.may_switch_off and (request.state != "unconfirmed" or request.is_blocked):
                 error_class = ConflictError if request.state in ("dropped", "replaced") else UnavailableError
                 raise error_class(f"the request to session {session_id} is {request.state}: {request.reason}")
             if request.is_blocked if deadline_seconds is None else time.monotonic() >= deadline_seconds:

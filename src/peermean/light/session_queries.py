@@ -223,7 +223,7 @@ class LightSessionQueries(MemberSessions):
                 engine = self._process.get_engine(await self._rosters.load_version(info.roster_version))
                 engine.read_register(session_id := bytes.fromhex(info.id))
                 engines[session_id] = engine
-        await _wait_for_holders(
+        await wait_for_holders(
             lambda: any(
                 engine.entry.reader.get_input_state(key) is InputState.PENDING
                 for key, engine in engines.items()
@@ -342,7 +342,7 @@ def _add_own_state(info: SessionInfo, engine: LightEngine, record: SessionRecord
     return replace(info, input_state=engine.get_input_status(record), closes_at=closes_at, **own_state)
 
 
-async def _wait_for_holders(is_waiting: Callable[[], bool]) -> None:
+async def wait_for_holders(is_waiting: Callable[[], bool]) -> None:
     deadline_seconds = time.monotonic() + REGISTER_READ_SECONDS
     while time.monotonic() < deadline_seconds and is_waiting():
         await asyncio.sleep(_POLL_SECONDS)
@@ -350,7 +350,7 @@ async def _wait_for_holders(is_waiting: Callable[[], bool]) -> None:
 
 async def read_resolved_record(engine: LightEngine, session_id: bytes) -> SessionRecord:
     """Return the session's record once the store has the submission that a result counts."""
-    await _wait_for_holders(partial(engine.is_resolving, session_id))
+    await wait_for_holders(partial(engine.is_resolving, session_id))
     if engine.is_resolving(session_id):
         raise UnavailableError("the holders have not told yet which submission was counted; retry")
     return engine.registry.read_required_record(session_id)

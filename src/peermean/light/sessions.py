@@ -20,7 +20,12 @@ from peermean.files.costs.submissions import ParsedFile, build_preview
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.light.process import LightProcess
-from peermean.light.session_queries import LightSession, LightSessionQueries, read_resolved_record
+from peermean.light.session_queries import (
+    LightSession,
+    LightSessionQueries,
+    read_resolved_record,
+    wait_for_holders,
+)
 from peermean.light.state_copies import record_request
 from peermean.light.store import COMPLETE_KEY
 from peermean.membership.roster import FAULT_BOUND
@@ -127,8 +132,7 @@ class LightSessions(LightSessionQueries):
                 results[session_id] = error
 
         if prepared:
-            await self._open_sessions([session for session, _ in prepared.values()])
-            await record_request(self._store, self._gateways, self._rosters)
+            await self._prepare_requests([session for session, _ in prepared.values()])
         await asyncio.gather(*(write_input(key, *item) for key, item in prepared.items()))
         return {upload.session_id: results[upload.session_id] for upload in uploads}
 
@@ -181,8 +185,7 @@ class LightSessions(LightSessionQueries):
             await self._check_repeat(session, None)
             return session.info
         self._requests.check_order(session_id, start_time)
-        await self._open_sessions([session])
-        await record_request(self._store, self._gateways, self._rosters)
+        await self._prepare_requests([session])
         self._requests.check_order(session_id, start_time)
         session.engine.withdraw_input(session.record, None)
         return await self._wait_for_commit(
@@ -326,6 +329,23 @@ class LightSessions(LightSessionQueries):
                 return error
 
         return await asyncio.gather(*map(run_query, items))
+
+    async def _prepare_requests(self, sessions: list[LightSession]) -> None:
+        """Call it right before storing manual requests.
+
+        An incomplete store first reads what other copies have written. A request that continues in a later
+        process could otherwise not tell those earlier requests from later ones.
+        """
+        await self._open_sessions(sessions)
+        unread = [] if self._store.read(COMPLETE_KEY) else list(filter(_is_admitted, sessions))
+        for session in unread:
+            session.engine.read_register(session.record.session_id)
+        await wait_for_holders(
+            lambda: (
+                not all(item.engine.entry.reader.is_register_known(item.record.session_id) for item in unread)
+            )
+        )
+        await record_request(self._store, self._gateways, self._rosters)
 
     async def _open_sessions(self, sessions: list[LightSession]) -> None:
         """Open the admitted ones at once, so that their requests share an entry."""

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from peermean.errors import RequestQueuedError
+from peermean.errors import ConflictError, RequestQueuedError
 from peermean.protocol.chain.inputs import REQUEST_PREFIX
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
 from peermean.protocol.entry.submitter import Submitter
@@ -182,12 +182,13 @@ def test_request_of_an_earlier_release_is_undone(network):
 def test_outcome_settles_the_state_of_an_unconfirmed_correction(network, frame_name, expected_state):
     session_id = network.open_session()
     drop_frames(network, frame_name, MEMBER if frame_name == "Register" else None)
-    network.submit_input(MEMBER, session_id, revision=1)
+    call = network.submit_input(MEMBER, session_id, revision=1)
     network.simulation.run_for(1)
     assert finish_session(network, session_id) == MEMBERS
     network.simulation.run_for(2)
     latest, committed = get_requests(network, session_id)
     assert (latest.kind, latest.state) == ("correction", expected_state)
+    assert call.is_acknowledged if expected_state == "committed" else isinstance(call.error, ConflictError)
     assert (
         get_stored_revision(network, session_id) == (committed.kind == "correction") == (latest == committed)
     )

@@ -3,8 +3,9 @@
 A request changes the stored submission, its locks and its exposure at once, so that concurrent requests see
 them. The queue then drives it until it commits, a later one replaces it, or its session closes, also across
 restarts. A caller only waits for it, and stops waiting if it is blocked (`request_delays`). A savepoint
-undoes a request that can no longer count. If a correction never gets its write quorum, `counted_versions`
-settles the stored input after the outcome. A withdrawal releases its locks only when it is committed.
+undoes a request that can no longer count. If the close interrupts a registration, the outcome gives the
+verdict, and `counted_versions` settles the stored input. A withdrawal releases its locks only when it is
+committed.
 
 A session has at most one request. A later one takes its callers over, and its commit also acknowledges the
 earlier one, as a write that was replaced at once. A repeat joins a request that has no certificate yet. After
@@ -18,7 +19,7 @@ it has seen before (`entry.replacement_check`).
 
 import math
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
 from itertools import filterfalse
 from typing import TypeVar
@@ -28,11 +29,11 @@ from msgspec.structs import replace
 
 from peermean.crypto.circuit import Witness
 from peermean.crypto.hashing import compute_digest
-from peermean.errors import PeermeanError
 from peermean.protocol.chain.admission import find_awaited_session
 from peermean.protocol.chain.counted_versions import MAX_CANDIDATE_COUNT, Candidates, CountedVersions
 from peermean.protocol.chain.request_delays import ADMISSION_REASON, Delay, RequestDelays
 from peermean.protocol.chain.request_status import create_error, describe_request
+from peermean.protocol.chain.request_waiters import ConfirmationCallback, RequestWaiters
 from peermean.protocol.chain.transitions import (
     REQUEST_TRANSITIONS,
     RequestEvent,
@@ -54,7 +55,7 @@ from peermean.protocol.register.writer import InputState
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import OwnerRequest, Registry, SessionRecord
 from peermean.protocol.sessions.submissions import Savepoint, SubmissionStore
-from peermean.protocol.status import RequestKind, RequestStatus, create_queued_error
+from peermean.protocol.status import RequestKind, RequestStatus
 from peermean.statistics.submission import Submission
 
 AUTOMATIC_RETRY_SECONDS = 3 * INPUT_CALL_SECONDS
@@ -66,7 +67,6 @@ MAX_WAITING_SESSION_COUNT = 12
 REQUEST_PREFIX = "input-request/"
 _WITHDRAWAL_DIGEST = compute_digest("withdrawal")
 _Result = TypeVar("_Result")
-ConfirmationCallback = Callable[[PeermeanError | None], None]
 
 
 class _Request(msgspec.Struct, array_like=True):
@@ -93,14 +93,6 @@ class _Request(msgspec.Struct, array_like=True):
             del self.earlier_inputs[list(self.earlier_inputs)[1]]
 
 
-@dataclass(eq=False)
-class _Waiter:
-    callback: ConfirmationCallback
-    has_timeout: bool
-    is_replaced: bool = False
-    """Whether it has made an earlier request, which may count although the current one fails."""
-
-
 @dataclass
 class _Call:
     """A request that this process drives."""
@@ -112,7 +104,6 @@ class _Call:
     """The monotonic time from which its callers are told that it is blocked."""
     attended_until: float = -math.inf
     """In Unix seconds, which also pass while the computer sleeps. Each round extends it."""
-    waiters: list[_Waiter] = field(default_factory=list)
 
 
 class InputQueue(Component):
@@ -138,6 +129,7 @@ class InputQueue(Component):
         self.commit_listeners: list[Callable[[SessionRecord], None]] = []
         """Called once a manual request has committed. Their writes commit atomically with that."""
         self._delays = RequestDelays(entry)
+        self._waiters = RequestWaiters(services, lambda session_id: self._find_delay(session_id).reason)
         self._calls: dict[bytes, _Call] = {}
         self._backlog_at_seconds = -math.inf
         self._automatic_failures: dict[bytes, tuple[float, WriteResult]] = {}
@@ -193,6 +185,8 @@ class InputQueue(Component):
         for session_id in list(self._requests):
             self._update_callers(session_id)
             self.advance_request(session_id)
+        for session_id in filterfalse(self._calls.__contains__, self._waiters.list_sessions()):
+            self._report_outcome(session_id)
         if has_late_request := self._has_late_request():
             self._backlog_at_seconds = self._host.get_monotonic_seconds()
         self._entry.context.has_backlog = has_late_request
@@ -203,6 +197,7 @@ class InputQueue(Component):
         return (
             request is not None
             and (request.rank, request.allows_repeat) == (Rank.MANUAL, allows_repeat)
+            and record.request_failure is None
             and self._read_encoded_input(record) == submission.to_bytes()
         )
 
@@ -240,17 +235,15 @@ class InputQueue(Component):
             kind: RequestKind = "correction" if earlier_input else "submission"
             self._describe_new_request(record, kind if encoded_input else "withdrawal", rank, file_name)
         if not (is_uncertified and is_repeat) or self._entry.submitter.has_repeatable_entry(session_id):
-            earlier_call = self._calls.get(session_id) or _Call()
-            earlier_call.end()
+            self._calls.get(session_id, _Call()).end()
             if not is_uncertified:
                 request.retain_savepoint()
                 request.base_version = self._entry.get_input(session_id).certified
                 request.savepoint, request.is_savepoint_ambiguous = savepoint, request.is_ambiguous
             request.rank, request.allows_repeat = rank, allows_repeat
             request.is_ambiguous |= is_unknown or (is_changed and earlier_input is not None)
-            for waiter in earlier_call.waiters:
-                waiter.is_replaced = True
-            self._calls[session_id] = _Call(waiters=earlier_call.waiters)
+            self._waiters.mark_replaced(session_id)
+            self._calls[session_id] = _Call()
             self._apply_event(session_id, RequestEvent.REQUESTED)
         self._attend_request(session_id)
         self.advance_request(session_id)
@@ -264,11 +257,9 @@ class InputQueue(Component):
         The verdict is a RequestQueuedError after `timeout_seconds`, or by default if a manual request is
         blocked after `INPUT_CALL_SECONDS`.
         """
-        if call := self._calls.get(session_id):
-            call.waiters.append(waiter := _Waiter(callback, timeout_seconds is not None))
-            if timeout_seconds is not None:
-                self._host.call_later(timeout_seconds, partial(self._end_waits, session_id, [waiter]))
-        return call is not None
+        if session_id in self._calls:
+            self._waiters.add_waiter(session_id, callback, timeout_seconds)
+        return session_id in self._calls
 
     def abandon_request(self, session_id: bytes, result: WriteResult) -> None:
         """End the session's request with `result`, unless it can count already."""
@@ -294,7 +285,7 @@ class InputQueue(Component):
         if record.request_failure and latest != committed:
             status = describe_request(latest, WriteResult[record.request_failure])
         elif request or self.counted_versions.is_resolving(session_id):
-            status = self._describe_unsettled_request(session_id, latest)
+            status = self._describe_unsettled_request(record, latest)
         elif committed:
             status = describe_request(
                 latest, WriteResult.COMMITTED if latest == committed else WriteResult.CLOSED
@@ -356,6 +347,7 @@ class InputQueue(Component):
             self._registry.save_record(record)
         if request:
             self._apply_event(session_id, RequestEvent.RESOLVED)
+            self._host.call_later(0.0, partial(self._report_outcome, session_id))
 
     def retain_counted_versions(
         self, session_id: bytes, shard_index: int, sharings: Sequence[SharingId]
@@ -373,10 +365,13 @@ class InputQueue(Component):
         record.latest_request = record.input_request = None if rank is Rank.MIGRATED else described
         record.request_failure = None
 
-    def _describe_unsettled_request(self, session_id: bytes, request: OwnerRequest) -> RequestStatus:
+    def _describe_unsettled_request(self, record: SessionRecord, request: OwnerRequest) -> RequestStatus:
+        session_id = record.session_id
         is_sending = self._entry.submitter.find_session_operation(session_id) is not None
         if not (is_sending or session_id in self._calls):
-            return describe_request(request, WriteResult.UNDECIDED)
+            return replace(
+                describe_request(request, WriteResult.UNDECIDED), is_blocked=not self._awaits_outcome(record)
+            )
         delay = self._find_delay(session_id)
         return replace(
             describe_request(request),
@@ -455,15 +450,28 @@ class InputQueue(Component):
             return
         if self._find_delay(session_id).is_blocked:
             call.attended_until = -math.inf
-            self._end_waits(session_id, [waiter for waiter in call.waiters if not waiter.has_timeout])
+            self._waiters.report_blocked(session_id)
 
-    def _end_waits(self, session_id: bytes, waiters: list[_Waiter]) -> None:
-        is_light = self.services.roster.is_light(self.services.own_index)
-        for waiter in waiters:
-            if (call := self._calls.get(session_id)) and waiter in call.waiters:
-                call.waiters.remove(waiter)
-                reason = self._find_delay(session_id).reason
-                waiter.callback(create_queued_error(session_id.hex(), reason, is_light))
+    def _awaits_outcome(self, record: SessionRecord) -> bool:
+        """Return whether the close has interrupted the request, and its outcome will soon decide it."""
+        if record.finished_at is None:
+            return not (record.is_open or self._find_delay(record.session_id).is_blocked)
+        is_recent = self._host.get_unix_seconds() < record.finished_at + INPUT_CALL_SECONDS
+        return is_recent and self.counted_versions.is_resolving(record.session_id)
+
+    def _report_outcome(self, session_id: bytes) -> None:
+        """Answer the callers of a request whose attempt has ended without a verdict, unless one is near."""
+        record = self._registry.read_required_record(session_id)
+        latest, _ = self.describe_requests(record)
+        if latest and latest.state == "committed":
+            is_refused = record.refusal is not None and record.has_input
+            self._waiters.report_result(
+                session_id, WriteResult.CLOSED if is_refused else WriteResult.COMMITTED
+            )
+        elif latest and latest.state == "dropped":
+            self._waiters.report_result(session_id, WriteResult.CLOSED)
+        elif not (latest and self._awaits_outcome(record)):
+            self._waiters.report_result(session_id, WriteResult.UNDECIDED)
 
     def _start_call(self, session: AdmittedSession, request: _Request) -> None:
         session_id, call = session.session_id, self._calls[session.session_id]
@@ -507,9 +515,8 @@ class InputQueue(Component):
         if self._requests[session_id].rank is Rank.STANDING and not self._can_count(session_id):
             self._automatic_failures[session_id] = self._host.get_monotonic_seconds(), result
         self._conclude_request(session_id, record, is_committed=result is WriteResult.COMMITTED)
-        for waiter in call.waiters:
-            verdict = WriteResult.UNDECIDED if waiter.is_replaced else result
-            waiter.callback(None if result is WriteResult.COMMITTED else create_error(session_id, verdict))
+        if result is not WriteResult.UNDECIDED or record.is_open:
+            self._waiters.report_result(session_id, result)
 
     def _record_failure(self, record: SessionRecord, result: WriteResult) -> None:
         record.request_failure = result.name

@@ -10,8 +10,8 @@ from peermean.errors import (
     RepeatedDataError,
     UnavailableError,
 )
-from peermean.protocol.chain.inputs import ConfirmationCallback
 from peermean.protocol.chain.request_status import find_repeat_error
+from peermean.protocol.chain.request_waiters import ConfirmationCallback
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.owner_queries import NOT_READY_MESSAGE, UNKNOWN_VERDICT_MESSAGE, OwnerQueries
 from peermean.protocol.register.versions import Rank

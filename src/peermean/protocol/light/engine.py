@@ -18,9 +18,10 @@ from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.admission import AdmissionRequests
-from peermean.protocol.chain.inputs import ConfirmationCallback, InputQueue
+from peermean.protocol.chain.inputs import InputQueue
 from peermean.protocol.chain.refusals import HALF_OPENED_REASON, LOST_SESSION_REASON
 from peermean.protocol.chain.request_status import find_repeat_error
+from peermean.protocol.chain.request_waiters import ConfirmationCallback
 from peermean.protocol.components.component import FrameHandler
 from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.frames import BaseFrame, ProbeReply

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.chain import Chain
-from peermean.protocol.chain.inputs import ConfirmationCallback
 from peermean.protocol.chain.pipeline import Pipeline
+from peermean.protocol.chain.request_waiters import ConfirmationCallback
 from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.core.host import Host
