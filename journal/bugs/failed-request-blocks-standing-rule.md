@@ -8,5 +8,6 @@
   3. The records of a withdrawal from the period, and of an overridden export, survived the undo.
 - **Fix.** Automatic inputs have no arrival time, and the two records are undone with their request. If all its manual attempts were abandoned, a session's standing version takes the manual rank, with the signed flag `is_automatic`. A holder that has registered a manual request promises no such version.
 - **Rejected.** Taking the manual rank on the disk's word alone: `automatic_model` then shows an old disk that replaces an acknowledged withdrawal. With the holders' rule it passes, also with three overlapping calls (2 minutes, so CI checks two).
-- **Tests.** `tests/node/test_standing_after_failure.py`, `tests/protocol/register/test_automatic_versions.py`, `tests/model/engine/test_floors_and_repeats.py`. The tester's script passes with and without an earlier export.
+- **Tests.** `tests/protocol/register/test_automatic_versions.py`, `tests/model/engine/test_floors_and_repeats.py`. The tester's script passes with and without an earlier export.
 - **Cost.** One byte per version. Such a session's standing submissions share no entry with those of other sessions. If the node is killed during a withdrawal, the rule still stays off for that period, with a warning.
+- **Since the [request queue](../request-queue.md),** an outage fails no request, and the undo of cause 3 is gone.

@@ -1,8 +1,8 @@
-# Retries of an overloaded burst discard work (open)
+# Retries of an overloaded burst discard work
 
 - **Found by** the model that ran [the full-size check](../release-0.6.0-full-size.md) (YD2). Another model traced it on one machine.
 - **Symptom.** On 1,000 nodes at 8 per core, 5,434 of 40,676 inputs were acknowledged in 90 s. No answer was wrong.
-- **Tests.** `tests/open_bugs/test_overloaded_retries.py`, for causes 1 and 2.
+- **Tests.** `tests/faults/test_slow_requests.py`. The [request queue](../request-queue.md) has removed causes 1 and 2.
 
 ## On node processes
 

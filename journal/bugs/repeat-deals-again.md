@@ -8,4 +8,4 @@
   On 9 node processes, with 40 sessions and an `fsync` of 3.5 s, this gained nothing measurable. The last acknowledgement came 120 s and over 130 s after the outage without it, 122 s twice with it, and 58 s for simultaneous retries. Repeats of committed entries still time out there. The likely cause, which was not traced, is that their frames wait behind the writes of the other retries.
 - **Tests.** `test_repeat_registers_the_same_entry_and_counts_only_new_acknowledgements` in `tests/protocol/engine/test_repeated_requests.py`. On node processes, the third call was acknowledged.
 - **Cost.** One more byte in `Register` and its reply, and one entry per open session in memory. A repeat after a restart, and so each command of a light member, still deals again.
-- **Open.** The simulator shows WI1 too. With 12 sessions and commits of 5 s, staggered retries end 107 s after the outage, and simultaneous ones 55 s. With 8 sessions, 3 of 4 other seeds gave 105 s and one 63 s. `tests/open_bugs/test_staggered_retries.py` has it.
+- **Fixed by the [request queue](../request-queue.md).** The simulator showed WI1 too. With 12 sessions and commits of 5 s, staggered retries end 107 s after the outage, and simultaneous ones 55 s. With 8 sessions, 3 of 4 other seeds gave 105 s and one 63 s. `tests/faults/test_slow_requests.py` has it.
