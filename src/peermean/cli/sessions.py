@@ -22,6 +22,7 @@ from peermean.cli.common import (
     print_table,
     write_output,
 )
+from peermean.cli.layouts import describe_layout, explain_rejection
 from peermean.cli.progress import describe_state, show_requests, watch_session
 from peermean.client import Client, SubmissionsError, check_not_refused, retry_requests
 from peermean.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
@@ -209,10 +210,12 @@ def submit_file(
     with Client.connect_for_command(config_file) as client:
         session_id = resolve_session_id(client, session)
         if is_dry_run:
-            preview = client.preview_file(session_id, file, options, allow_repeat)
+            with explain_rejection(client, session_id, file, options):
+                preview = client.preview_file(session_id, file, options, allow_repeat)
             (print_json if as_json else _print_preview)(preview)
+            _print_lines([] if as_json else describe_layout(client, session_id, file, options))
             return
-        with show_requests(client, [session_id]):
+        with explain_rejection(client, session_id, file, options), show_requests(client, [session_id]):
             receipt = client.submit_file(session_id, file, options, allow_repeat, timeout_seconds)
     (print_json if as_json else _print_receipt)(receipt)
 
@@ -395,6 +398,8 @@ def _print_report(report: ReadReport) -> None:
     lines = []
     if report.saved_options:
         lines.append(f"Used the topic's saved options: {msgspec.json.encode(report.saved_options).decode()}")
+    if report.uncounted_columns:
+        lines.append(f"Not counted: the charges in {', '.join(map(repr, report.uncounted_columns))}.")
     if report.filtered_row_count:
         lines.append(f"Left out {_format_count(report.filtered_row_count, 'row')} by filter or date.")
     if report.empty_row_count:

@@ -41,6 +41,7 @@ ROLE_LABELS: dict[Role, str] = {
     "filter": "Selects rows",
     "unused": "Not used",
 }
+_TEMPLATE_HEADERS = (["lane", "cost"], ["lane", "cost", "volume"], ["lane", "price", "cost"])
 
 
 class Choice(msgspec.Struct, frozen=True):
@@ -113,6 +114,6 @@ def apply_changes(options: OptionValues, changes: OptionValues) -> OptionValues:
     return {name: values for name, values in (options | changes).items() if values}
 
 
-def list_option_pairs(options: OptionValues) -> list[tuple[str, str]]:
-    """Return the query parameters, which `parse_option_pairs` turns into ReadOptions."""
-    return [(name, value) for name, values in options.items() for value in values]
+def is_template(header: list[str]) -> bool:
+    """Whether the normalized names in `header` are those of a session's template."""
+    return [name for name in header if name not in ("min", "max", "")] in _TEMPLATE_HEADERS

@@ -10,6 +10,7 @@ from math import log
 from statistics import pvariance
 
 from peermean.files.costs.captions import describe_conversions, get_declared_sign, has_quantity_column
+from peermean.files.costs.charge_columns import ChargeColumns
 from peermean.files.costs.column_sample import MAX_FACTOR_COUNT, ColumnSample, Values, is_product
 from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.findings import Findings
@@ -59,11 +60,15 @@ class AmountColumnChecker:
         spec: SessionSpec,
         options: ReadOptions,
         meanings: ValueMeanings,
-        number_index: int | None,
+        charges: ChargeColumns,
     ) -> None:
         self._table = table = source.table
         self._options, self._meanings = options, meanings
+        number_index = charges.number_index
+        if number_index is not None and names_charge(table.names[number_index]):
+            number_index = None  # A first column of unknown meaning stands in for the load numbers.
         self._has_load_numbers = number_index is not None
+        self._has_load_column = charges.load_index is not None
         self._cost_indexes = source.cost_indexes
         self._volume_indexes = source.value_indexes[len(source.cost_indexes) :]
         self._sample = ColumnSample(source, number_index)
@@ -91,7 +96,7 @@ class AmountColumnChecker:
         for index, (problem, answers) in suspicions.items():
             name = self._table.get_name(index)
             findings.add_error(f"column {name!r} {problem}", answers, name)
-        self.unread.report_suspects(findings)
+        self.unread.report_suspects(findings, is_cost_certain=not suspicions)
 
     def _find_cost_problems(self, index: int) -> Iterator[_Suspicion]:
         """The last one is reported. `add` declares whole amounts, unless the column displays a unit."""
@@ -125,7 +130,7 @@ class AmountColumnChecker:
         name, header = self._table.get_name(index), self._table.header
         hint = f"set value_meaning to {f'{name}=count'!r} if it is the cost of one"
         one_load = create_meaning_answer("It is the cost of one load", f"{name}=count")
-        is_only_total = index == self._cost_indexes[0] and not self._has_load_numbers
+        is_first = index == self._cost_indexes[0]
         if (count_index := self._find_load_count(rows, index)) is not None:
             count_name = self._table.get_name(count_index)
             entry = f"{name}=total of {header.get_reference(count_index).lower()}"
@@ -134,7 +139,11 @@ class AmountColumnChecker:
                 f"{f'{name}=count'!r} if it is the cost of one",
                 [create_meaning_answer(f"Divide it by {count_name!r}", entry), one_load],
             )
-        elif is_only_total and (mean_index := self._find_mean(rows, index)) is not None:
+        elif (
+            is_first
+            and not self._has_load_column
+            and (mean_index := self._find_mean(rows, index)) is not None
+        ):
             mean_name, pair = (
                 self._table.get_name(mean_index),
                 ("cost_column", header.get_reference(mean_index)),
@@ -144,7 +153,12 @@ class AmountColumnChecker:
                 f"cost_column to that one, or {hint}",
                 [Answer(f"Read {mean_name!r} in its place", (pair,), replaces_values=True), one_load],
             )
-        elif is_only_total and (match := PIVOT_CAPTION.fullmatch(name)) and not match["mean"]:
+        elif (
+            is_first
+            and not self._has_load_numbers
+            and (match := PIVOT_CAPTION.fullmatch(name))
+            and not match["mean"]
+        ):
             yield f"may cover several loads; summarize the costs by their average, or {hint}", [one_load]
         for other in self._cost_indexes:
             if other != index and self._includes_column(rows, index, other):

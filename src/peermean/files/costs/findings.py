@@ -7,13 +7,16 @@ from datetime import date
 from decimal import Decimal
 from typing import Any, NamedTuple
 
+import msgspec
+
 from peermean.errors import InvalidInputError
 from peermean.files.costs.problems import Answer, Problem, ProblemError
 from peermean.files.previews import MAX_LISTED_ROWS, Outlier, ReadReport, SkippedRow
-from peermean.files.readers.cells import MAX_QUOTED_LENGTH, Cell, Record, describe_rows
+from peermean.files.readers.cells import MAX_QUOTED_LENGTH, Cell, Record, Row, describe_rows
 
 MAX_REPORTED_ERRORS = 20
 MAX_ERROR_COUNT = 10_000
+MAX_SHOWN_ROW_COUNT = 20
 
 
 class RemovedRow(NamedTuple):
@@ -34,7 +37,10 @@ class Findings:
     def __init__(self, unconfirmed_code: str | None = None) -> None:
         self._unconfirmed_code = unconfirmed_code
         self.dismissed_doubts: list[Problem] = []
+        self.uncounted_columns: list[str] = []
         self.filtered_rows: list[SkippedRow] = []
+        self.selected_rows: list[Row] = []
+        """The first rows of the first table that match the filters."""
         self.removed_rows: dict[tuple[int | None, str], RemovedRow] = {}
         """By catalog index (None if empty) and load number."""
         self.counts: Counter[str] = Counter()
@@ -43,9 +49,6 @@ class Findings:
         self.sheet: str | None = None
         self.has_load_numbers = False
         self.last_row_number = self.last_caption_row_number = 0
-        self.rows_outside_dates: dict[tuple[int | None, str], dict[Decimal | None, str]] = {}
-        """By catalog index (None if empty) and load number: the first row outside the dates for each amount
-        with a total's label, and under None the first with any other amount."""
         self._errors: list[Problem] = []
         self._skipped_rows: list[SkippedRow] = []
         self._outliers: list[Outlier] = []
@@ -113,6 +116,7 @@ class Findings:
         counts: dict[str, Any] = dict(self.counts)
         return ReadReport(
             **counts,
+            uncounted_columns=list(dict.fromkeys(self.uncounted_columns)) or msgspec.UNSET,
             skipped_rows=sorted(self._skipped_rows, key=lambda item: (item.sheet or "", item.row)),
             outliers=sorted(self._outliers, key=lambda item: (item.sheet or "", item.row)),
         )

@@ -77,7 +77,7 @@ class LoadDateChecker:
     def __init__(
         self,
         table: Table,
-        number_index: int | None,
+        load_index: int | None,
         options: ReadOptions,
         meanings: ValueMeanings,
         period: str,
@@ -91,9 +91,11 @@ class LoadDateChecker:
         """By column, the first row with each date."""
         self._record_count = 0
         for index, name in enumerate(table.names if dates else ()):
-            if index in (*table.indexes, number_index) or meanings.covers_column(table.get_name(index)):
+            if index in (*table.indexes, load_index) or meanings.covers_column(table.get_name(index)):
                 continue
-            is_trip_limit = number_index is not None and _TRIP_LIMIT_COLUMN.fullmatch(name)
+            is_trip_limit = (load_index is not None or options.has_loads) and _TRIP_LIMIT_COLUMN.fullmatch(
+                name
+            )
             texts = {str(cells[index]).strip() for cells in rows if index < len(cells)}
             is_validity = VALIDITY_COLUMN.fullmatch(split_column_name(table, index)) and not is_trip_limit
             if not is_validity and has_dates(name, texts, self._dates):

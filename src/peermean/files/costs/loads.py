@@ -53,8 +53,7 @@ def combine_loads(
     for index, records in list(lanes.items()):
         lane, loads = spec.lane_names[index], []
         for rows in _group_by_load(records):
-            excluded_row = _find_excluded_charge(index, rows, options, findings)
-            problem = _find_load_problem(rows, bool(numbers), code_lengths, excluded_row, options)
+            problem = _find_load_problem(rows, bool(numbers), code_lengths, options)
             if not problem and len(rows) > 1:
                 load_questions = [] if options.load_amounts else list_unknown_charges(rows)
                 questions += load_questions
@@ -72,18 +71,6 @@ def combine_loads(
     request_meanings(
         questions, "may or may not be added to the load's other rows", findings, f". Or {LOAD_AMOUNTS_HINT}"
     )
-
-
-def _find_excluded_charge(
-    lane_index: int, records: list[Record], options: ReadOptions, findings: Findings
-) -> str | None:
-    """Return a row outside the date range that adds to the load of `records`, and is not just its total."""
-    may_have_total = options.total_rows == "skip" and not any(record.label for record in records)
-    for key in ((lane_index, records[0].load_id), (None, records[0].load_id)):
-        for total, row in findings.rows_outside_dates.get(key, {}).items():
-            if not may_have_total or total != sum(record.cost for record in records):
-                return row
-    return None
 
 
 def _group_by_load(records: list[Record]) -> list[list[Record]]:
@@ -125,24 +112,21 @@ def _find_load_problem(
     records: list[Record],
     has_load_numbers: bool,
     code_lengths: set[int],
-    excluded_row: str | None,
     options: ReadOptions,
 ) -> str | None:
     """Return why `records`, which share a cell in `load_column`, cannot be added up.
 
     `code_lengths` has the lengths of the file's load numbers with letters, of which one may lack digits.
-    `excluded_row` has the same cell, the same lane or none, and a date outside the selected range.
     """
     load_id = records[0].load_id
     if not load_id:
         return "load_column is empty"
-    if len(records) == 1 and not excluded_row:
+    if len(records) == 1:
         return None
     is_unnumbered = has_load_numbers and not _NONZERO_DIGIT.search(load_id)
     may_be_code = len(load_id) in code_lengths and any(map(str.isalpha, load_id))
     if is_placeholder(load_id) or (is_unnumbered and not may_be_code) or _ROUNDED_NUMBER.fullmatch(load_id):
-        problem = f"{load_id[:40]!r} in load_column does not identify one load; give each load its own number"
-        return problem if len(records) > 1 else None
+        return f"{load_id[:40]!r} in load_column does not identify one load; give each load its own number"
     may_be_word = is_unnumbered and not (
         all(record.marks.kinds & CHARGE_KINDS for record in records) and are_additive(records)
     )
@@ -150,12 +134,6 @@ def _find_load_problem(
         return (
             f"{load_id[:40]!r} in load_column does not identify one load if it is a word, and its rows may "
             "be whole loads; give each load its own number, or set outliers to keep to add them up"
-        )
-    if excluded_row:
-        return (
-            f"load {load_id[:40]!r} has another amount in row {excluded_row}, outside the date range; set "
-            "date_column to a date that the rows of a load share, filter_column to exclude such rows, or "
-            "partial_loads to skip to leave out such loads, or to keep if such rows are no part of their cost"
         )
     if any(record.quantity != records[0].quantity for record in records):
         return "the rows of one load have different volumes"

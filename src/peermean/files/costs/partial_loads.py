@@ -63,21 +63,43 @@ class RemovedRowCollector:
             self._check_charge(row_number, index, texts[index])
         if not self._is_enabled or self._load_index is None or not texts[self._load_index] or is_charge:
             return
-        amounts = [parse_possible_values(texts[other]) for other in self._cost_indexes]
-        amount = sum((max(values, default=Decimal(0)) for values in amounts), Decimal(0))
-        kinds = self._charges.find_marks(texts, "").kinds if amount else frozenset()
-        if amount and kinds.isdisjoint(("void", "skip")):
-            may_be_total = not self._adds_rows and role != "status"
-            self._findings.add_removed_row(
-                lane_index,
-                texts[self._load_index],
-                RemovedRow(
-                    format_row_number(row_number, self._findings.sheet),
-                    cause,
-                    amount if may_be_total or find_total_label(texts) else None,
-                    () if index is None else self._get_answers(index, texts[index]),
-                ),
-            )
+        amount = self._parse_amount(texts)
+        if amount and "void" not in self._charges.find_marks(texts, "").kinds:
+            may_be_total = (not self._adds_rows and role != "status") or find_total_label(texts)
+            answers = () if index is None else self._get_answers(index, texts[index])
+            row = RemovedRow(self._format_row(row_number), cause, amount if may_be_total else None, answers)
+            self._findings.add_removed_row(lane_index, texts[self._load_index], row)
+
+    def add_row_outside_dates(
+        self,
+        row_number: int,
+        lane_index: int | None,
+        texts: Sequence[str],
+        latest_load_id: str,
+        has_lane: bool,
+    ) -> None:
+        """With `load_column`, a row without a number may continue the load `latest_load_id`."""
+        cause = "outside the date range"
+        if not self._options.load_column:
+            self.add_row(row_number, lane_index, texts, cause)
+        elif (
+            self._options.partial_loads != "keep"
+            and self._options.load_amounts != "separate"
+            and (amount := self._parse_amount(texts))
+        ):
+            is_total = self._options.total_rows == "skip" and find_total_label(texts, not has_lane)
+            row = RemovedRow(self._format_row(row_number), cause, amount if is_total else None)
+            self._findings.add_removed_row(lane_index, latest_load_id, row)
+
+    def _parse_amount(self, texts: Sequence[str]) -> Decimal:
+        """Return 0 for a row that `value_meaning` skips."""
+        if self._options.value_meaning and "skip" in self._charges.find_marks(texts, "").kinds:
+            return Decimal(0)
+        readings = (parse_possible_values(texts[index]) for index in self._cost_indexes)
+        return sum((max(values, key=abs, default=Decimal(0)) for values in readings), Decimal(0))
+
+    def _format_row(self, row_number: int) -> str:
+        return format_row_number(row_number, self._findings.sheet)
 
     def add_skipped_record(self, lane_index: int, record: Record) -> None:
         """`value_meaning` also skips a row that another replaces, so only a known part of a load counts."""
@@ -88,7 +110,7 @@ class RemovedRowCollector:
             for label in labels
         )
         if self._is_enabled and self._load_index is not None and record.cost and is_part and is_status:
-            row = RemovedRow(format_row_number(record.row_number, record.sheet), "value_meaning skips")
+            row = RemovedRow(self._format_row(record.row_number), "which value_meaning skips")
             self._findings.add_removed_row(lane_index, record.load_id, row)
 
     def _check_charge(self, row_number: int, index: int, text: str) -> None:
@@ -137,9 +159,10 @@ def check_partial_loads(
             else:
                 findings.add_error(
                     f"{describe_rows(rows)}, lane {lane!r}: load {load_id[:40]!r} has another amount in row "
-                    f"{removed.row}, which {removed.cause}, so the rest may be only a part of its cost; read "
-                    "that row too, or set partial_loads to skip to leave out such loads, or to keep if such "
-                    "rows are no part of their cost",
+                    f"{removed.row}, {removed.cause}, so the rest may be only a part of its cost; "
+                    "select all or none of a load's rows with date_column and filter_column, or set "
+                    "partial_loads to skip to leave out such loads, or to keep if such rows are no part of "
+                    "their cost",
                     removed.answers,
                 )
         lanes[index] = [record for record in records if record.load_id not in skipped_ids]

@@ -16,7 +16,7 @@ from peermean.files.costs.charge_columns import ChargeColumns
 from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.currency_columns import CurrencyColumns
 from peermean.files.costs.filters import FilterGapChecker, RowFilter
-from peermean.files.costs.findings import Findings
+from peermean.files.costs.findings import MAX_SHOWN_ROW_COUNT, Findings
 from peermean.files.costs.footers import FooterChecker
 from peermean.files.costs.headings import Headings, is_group_name
 from peermean.files.costs.load_dates import LoadDateChecker
@@ -32,7 +32,6 @@ from peermean.files.readers.cells import (
     Cell,
     HiddenCells,
     Record,
-    format_row_number,
     is_merged_copy,
     quote_cell,
     quote_cells,
@@ -71,6 +70,7 @@ class RecordReader:
         self._findings = findings
         self.filter = RowFilter(table, options, spec.period)
         self.has_selected_row = False
+        self._is_first_table = False
         self.named_lanes: set[int] = set()
         self._source = source
         self._spec = spec
@@ -96,9 +96,9 @@ class RecordReader:
         self._currencies = CurrencyColumns(table, source.cost_indexes, meanings)
         self.captions = CaptionChecker(table, source.cost_indexes, spec.currency, options)
         self._headings = Headings(source, options, meanings)
-        self._amounts = AmountColumnChecker(source, spec, options, meanings, number_index)
+        self._amounts = AmountColumnChecker(source, spec, options, meanings, self._charges)
         self._validity = ValidityChecker(table, options, meanings, spec.period)
-        self._dates = LoadDateChecker(table, number_index, options, meanings, spec.period)
+        self._dates = LoadDateChecker(table, self._charges.load_index, options, meanings, spec.period)
         self._removed_rows = RemovedRowCollector(source, self._charges, spec, options, findings)
         self._replaced_rows = find_replaced_rows(source, options)
         self._footers = footers
@@ -123,6 +123,7 @@ class RecordReader:
                     "or set hidden_cells to keep"
                 )
         self.captions.check_titles()
+        self._is_first_table = not self._findings.last_row_number
         for row_number, cells in self._table.grid.read_rows():
             check_quoting(self._table, row_number, cells, self._lanes)
             texts = [str(cell).strip() for cell in cells]
@@ -180,9 +181,8 @@ class RecordReader:
             self._findings.skip_row(row_number, row, reason)
             self._read_caption(row_number, texts, reason == totals.TOTAL_ROW)
             with suppress(DateFormatError):
-                is_checked = load_id and self._options.partial_loads != "keep"
-                if is_checked and self.filter.matches_values(cells) and not self.filter.matches_date(cells):
-                    self._add_row_outside_dates(row_number, None, cells, texts)
+                if load_id and self.filter.matches_values(cells) and not self.filter.matches_date(cells):
+                    self._add_row_outside_dates(row_number, None, texts)
             return True
         elif is_number(cost_cell) and (not any(lane_texts) or is_group_name(name)):
             if self._is_group_row(cells, texts):
@@ -211,26 +211,25 @@ class RecordReader:
             index = self.filter.find_mismatch(texts)
             self._findings.filter_row(row_number, texts, f"{self._table.get_name(index)} is not selected")
             if is_load_row:
-                self._removed_rows.add_row(row_number, lane_index, texts, "a filter removes", index)
+                self._removed_rows.add_row(row_number, lane_index, texts, "which a filter removes", index)
             return False
         label = totals.find_total_label([texts[index] for index in self._label_indexes])
         try:
             if not self.filter.matches_date(cells, bool(_NONZERO_DIGIT.search(str(cost_cell)))):
                 self._findings.filter_row(row_number, texts, "outside the date range")
-                if self._options.load_column and self._options.partial_loads == "error":
-                    self._add_row_outside_dates(row_number, lane_index, cells, texts)
-                elif lane_index is not None:
-                    self._removed_rows.add_row(row_number, lane_index, texts, "is outside the date range")
+                self._add_row_outside_dates(row_number, lane_index, texts)
                 return False
         except DateFormatError as error:
             if cost_cell != "" and not is_placeholder(cost_cell):
                 self._handle_invalid_date(row_number, cells, label, error)
                 return True
         self.has_selected_row = True
+        if self._is_first_table and len(self._findings.selected_rows) < MAX_SHOWN_ROW_COUNT:
+            self._findings.selected_rows.append((row_number, cells))
         if row_number in self._hidden.row_numbers and self._options.hidden_cells == "skip":
             self._findings.skip_row(row_number, row, "a hidden row")
             if is_load_row:
-                self._removed_rows.add_row(row_number, lane_index, texts, "is hidden")
+                self._removed_rows.add_row(row_number, lane_index, texts, "which is hidden")
             return True
         if not label and (lane_index is not None or (load_id and not any(lane_texts))):
             self._amounts.add_row(row_number, cells, texts)
@@ -271,24 +270,13 @@ class RecordReader:
             self._headings.add_heading(texts)
             self.series.add_remark(row_number, next(filter(None, texts)))
 
-    def _add_row_outside_dates(
-        self, row_number: int, lane_index: int | None, cells: Sequence[Cell], texts: list[str]
-    ) -> None:
+    def _add_row_outside_dates(self, row_number: int, lane_index: int | None, texts: list[str]) -> None:
         """Record the row if it may be a charge of a load with other rows inside the date range."""
         has_lane = all(texts[index] for index in self._lane_indexes)
-        if lane_index is None and (has_lane or any(map(_PAYMENT.fullmatch, texts))):
-            return
-        amounts = [cells[index] for index in self._cost_indexes if _NONZERO_DIGIT.search(texts[index])]
-        if not amounts or (row_number in self._hidden.row_numbers and self._options.hidden_cells == "skip"):
-            return
-        if self._options.value_meaning and "skip" in self._charges.find_marks(texts, "").kinds:
-            return
-        total = None
-        if totals.find_total_label(texts, allows_any_suffix=not has_lane):
-            with suppress(NumberFormatError):
-                total = sum(map(self._parser.parse_cell, amounts), Decimal(0))
-        rows = self._findings.rows_outside_dates.setdefault((lane_index, self._load_id), {})
-        rows.setdefault(total, format_row_number(row_number, self._findings.sheet))
+        is_foreign = lane_index is None and (has_lane or any(map(_PAYMENT.fullmatch, texts)))
+        is_hidden = row_number in self._hidden.row_numbers and self._options.hidden_cells == "skip"
+        if not (is_foreign or is_hidden):
+            self._removed_rows.add_row_outside_dates(row_number, lane_index, texts, self._load_id, has_lane)
 
     def _reject_missing_result(self, row_number: int, cells: Sequence[Cell], indexes: Iterable[int]) -> bool:
         """Return True, after adding an error, if a row with a cost has an uncalculated cell at `indexes`."""

@@ -17,6 +17,7 @@ import numpy as np
 
 from peermean.errors import InvalidInputError
 from peermean.files.costs.cost_tables import CostFile
+from peermean.files.layouts import is_template
 from peermean.files.meanings import merge_entries
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions, parse_read_options
 from peermean.files.readers.cells import normalize_column_name, quote_cells
@@ -27,7 +28,6 @@ from peermean.statistics.periods import parse_period
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 
-_TEMPLATE_HEADERS = (["lane", "cost"], ["lane", "cost", "volume"], ["lane", "price", "cost"])
 _NUMBER = re.compile("[0-9]{1,18}")
 _SAMPLED_ROW_COUNT = 200
 _SAMPLED_COLUMN_COUNT = 500
@@ -251,7 +251,3 @@ def create_saved_options(
     sheets = options.sheets if options.confirm_layout and not has_period_sheet else []
     titles = list_sheet_titles(data) if sheets else []
     return SavedOptions(values, header, period, selection, options.confirm_layout or None, sheets, titles)
-
-
-def is_template(header: list[str]) -> bool:
-    return [name for name in header if name not in ("min", "max", "")] in _TEMPLATE_HEADERS

@@ -101,23 +101,31 @@ class UnreadAmountChecker:
             if index not in (*source.value_indexes, *factor_indexes)
             and not meanings.covers_column(self._table.get_name(index))
         }
-        if {"min", "max"} <= set(names.values()):  # A template has the lanes' ranges.
-            names = {index: name for index, name in names.items() if name not in ("min", "max")}
+        # A minimum beside a maximum is the end of a range, as in a template or in statistics.
+        range_names = {
+            name for name in names.values() if "min" in name and name.replace("min", "max") in names.values()
+        }
+        range_names |= {name.replace("min", "max") for name in range_names}
         self._code_indexes = {
             index
             for index, name in names.items()
             if _CREDIT_COLUMN.match(name) or (options.has_loads and classify_column(name) == "other")
         }
         self._amount_indexes = [
-            index for index, name in names.items() if names_charge(name) or not names_quantity(name)
+            index
+            for index, name in names.items()
+            if (names_charge(name) or not names_quantity(name)) and name not in range_names
         ]
         self._examples: dict[int, dict[tuple[str, bool], int]] = {
             index: {}
             for index in names
-            if index in self._code_indexes or (self._reviews_charges and index in self._amount_indexes)
+            if index in self._code_indexes
+            or (index in self._amount_indexes and (self._reviews_charges or names_charge(names[index])))
         }
         """By unread column, the first row with each text, and with or without a cost."""
-        self._minimum_indexes = [index for index, name in names.items() if MINIMUM_COLUMN.search(name)]
+        self._minimum_indexes = [
+            index for index, name in names.items() if MINIMUM_COLUMN.search(name) and name not in range_names
+        ]
         self._exceeding_rows: dict[int, int] = {}
         """By column, the first row whose number may be a minimum above its cost."""
         self._exceeded_indexes: set[int] = set()
@@ -138,7 +146,10 @@ class UnreadAmountChecker:
             )
         )
         is_computed = (is_rate or record.is_converted) and self._options.unit_rates != "keep"
-        if not (is_computed or self._minimum_indexes) or self._options.minimum_column:
+        if (
+            not (is_computed or (self._minimum_indexes and self._reviews_charges))
+            or self._options.minimum_column
+        ):
             return
         distance = float(record.distance or 1) if is_rate and is_computed else 1
         cost = float(record.cost_parts[0] if record.cost_parts else record.cost) * distance
@@ -154,7 +165,8 @@ class UnreadAmountChecker:
             elif 0 < value < 0.99 * cost:
                 self._exceeded_indexes.add(index)
 
-    def report_suspects(self, findings: Findings) -> None:
+    def report_suspects(self, findings: Findings, is_cost_certain: bool) -> None:
+        """Charges are reported only if `is_cost_certain`, because another column may replace the cost."""
         for index in sorted({*self._examples, *self._exceeding_rows}):
             if self._may_be_minimum(index):
                 self._report_minimum(index, findings)
@@ -169,8 +181,13 @@ class UnreadAmountChecker:
             if not numbers:
                 continue
             is_credit = bool(_CREDIT_COLUMN.match(self._names[index]))
-            if self._reviews_charges and not is_credit and self._may_be_charge(index, numbers):
-                self._report_charge(index, examples[next(iter(numbers))], findings)
+            is_checked = not is_credit and (self._reviews_charges or names_charge(self._names[index]))
+            is_charge = is_checked and self._may_be_charge(index, numbers)
+            if is_charge and not self._reviews_charges:
+                findings.uncounted_columns.append(self._table.get_name(index))
+            if is_charge and self._reviews_charges:
+                if is_cost_certain:
+                    self._report_charge(index, examples[next(iter(numbers))], findings)
             elif (is_credit or index in self._code_indexes) and (
                 row_number := self._find_unexplained_row(index, numbers)
             ):

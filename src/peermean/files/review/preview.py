@@ -7,34 +7,43 @@ could probe a cost through them; see `approved_terms`.
 
 import re
 from collections.abc import Iterator, Sequence
+from itertools import islice
 from typing import Literal
 
 from msgspec.structs import replace
 
 from peermean.errors import InvalidInputError
 from peermean.files.costs.cost_tables import CostFile, compute_layout_code, open_cost_file
-from peermean.files.costs.findings import Findings
+from peermean.files.costs.findings import MAX_SHOWN_ROW_COUNT, Findings
 from peermean.files.costs.problems import Problem, ProblemError
-from peermean.files.costs.saved_options import OutdatedOptionsError, SavedOptions, is_template
+from peermean.files.costs.saved_options import OutdatedOptionsError, SavedOptions
 from peermean.files.costs.submissions import (
     describe_submission,
     open_with_saved_options,
     parse_file,
     read_cost_file,
 )
-from peermean.files.layouts import Choice, LayoutPreview, OptionValues, Question, SampleRow, apply_changes
+from peermean.files.layouts import (
+    Choice,
+    LayoutPreview,
+    OptionValues,
+    Question,
+    SampleRow,
+    apply_changes,
+    is_template,
+)
 from peermean.files.meanings import ValueMeanings
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions, parse_option_values, parse_read_options
 from peermean.files.previews import MAX_LISTED_ROWS, SubmittedLane
-from peermean.files.readers.cells import MAX_QUOTED_LENGTH, normalize_text
+from peermean.files.readers.cells import MAX_QUOTED_LENGTH, Row, normalize_text
 from peermean.files.readers.grids import TableNotFoundError, list_sheet_titles
 from peermean.files.review import proposals
-from peermean.files.review.questions import QuestionBuilder
+from peermean.files.review.questions import QuestionBuilder, capitalize_text, state_problem
 from peermean.files.review.roles import ROLE_OPTIONS, RoleMenus
 from peermean.files.review.samples import TableSample, create_sample, infer_sample
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 
-_SHOWN_ROW_COUNT = 20
+_MAX_SHOWN_OMISSION_COUNT = 5
 _COLUMN_OPTIONS = frozenset(ROLE_OPTIONS.values())
 _STANDALONE: OptionValues = {"saved_options": ["ignore"]}
 
@@ -48,7 +57,7 @@ def preview_layout(
         return _Review(data, spec, options, saved).build_preview()
     except InvalidInputError as error:
         return LayoutPreview(
-            options=_list_values(options), source="request", questions=[Question(str(error))]
+            options=_list_values(options), source="request", questions=[Question(capitalize_text(str(error)))]
         )
 
 
@@ -125,7 +134,7 @@ class _Review:
             )
         else:
             answer = Choice(f"The roles and filters shown are right for {self._spec.period}", _STANDALONE)
-        self._questions.append(Question(str(error), [answer]))
+        self._questions.append(Question(state_problem(str(error)), [answer]))
 
     def _create_sample(self) -> TableSample:
         if self._file:
@@ -213,12 +222,7 @@ class _Review:
             sheets=sheets,
             header_row=sample.header.row_number if any(sample.header.names) else None,
             columns=menus.list_columns(),
-            rows=[
-                SampleRow(
-                    row_number, [str(cell)[:MAX_QUOTED_LENGTH] for cell in cells], reasons.get(row_number)
-                )
-                for row_number, cells in sample.rows[:_SHOWN_ROW_COUNT]
-            ],
+            rows=_select_rows(sample, findings.selected_rows, reasons),
             settings=[] if self._spec.needs_fleet or self._spec.needs_curves else builder.list_settings(),
             questions=questions,
             row_count=report.row_count + report.filtered_row_count,
@@ -262,11 +266,14 @@ class _Review:
                 for name in self._values
                 if existing.get(name) != self._values[name]
             }
-            yield Question(str(self._error), [Choice("Do without the columns that the file lacks", changes)])
+            yield Question(
+                state_problem(str(self._error)),
+                [Choice("Do without the columns that the file lacks", changes)],
+            )
             return
         if not menus.has_lane:
             yield Question(
-                "no column has the session's lanes; select the column of the lane, or those of its origin "
+                "No column has the session's lanes; select the column of the lane, or those of its origin "
                 f"and destination. A lane is named like {self._spec.lane_names[0]!r}"
             )
         if not menus.assignment["cost_column"]:
@@ -278,7 +285,7 @@ class _Review:
                 self._spec.cost_includes
             )
             yield Question(
-                f"which column has the cost, or its main part? Further charges come next.{definition}",
+                f"Which column has the cost, or its main part? Further charges come next.{definition}",
                 [
                     Choice(sample.get_label(index), menus.create_role_changes(index, "cost"))
                     for index in likely_indexes or free_indexes
@@ -290,7 +297,7 @@ class _Review:
         sample, saved = self._sample, self._saved
         if saved and "confirm_layout" in self._values and set(saved.header) != set(sample.header.names):
             change = saved.describe_change(sample.header.names)
-            yield Question(f"the columns differ from those that you confirmed{change}", is_optional=True)
+            yield Question(f"The columns differ from those that you confirmed{change}", is_optional=True)
         topic_words, meanings = (
             _split_words(self._spec.topic),
             ValueMeanings(self._values.get("value_meaning", ())),
@@ -311,8 +318,22 @@ class _Review:
                     ),
                     Choice("All rows count", {"value_meaning": entries}),
                 ]
-                text = f"column {name!r} has {_join_values(values)}, and the topic is {self._spec.topic!r}"
-                yield Question(f"{text}; which rows count?", answers, index)
+                text = f"Column {name!r} has {_join_values(values)}, and the topic is {self._spec.topic!r}"
+                yield Question(f"{text}. Which rows count?", answers, index)
+
+
+def _select_rows(sample: TableSample, selected_rows: list[Row], reasons: dict[int, str]) -> list[SampleRow]:
+    """Show a few omitted rows and the first selected ones, which may be far below them."""
+    omitted_rows = [row for row in sample.rows if row[0] in reasons][:_MAX_SHOWN_OMISSION_COUNT]
+    rows = dict([*omitted_rows, *selected_rows] if selected_rows else sample.rows)
+    return [
+        SampleRow(
+            row_number,
+            [str(cells[index]).removesuffix(" 00:00:00")[:MAX_QUOTED_LENGTH] for index in sample.indexes],
+            reasons.get(row_number),
+        )
+        for row_number, cells in sorted(islice(rows.items(), MAX_SHOWN_ROW_COUNT))
+    ]
 
 
 def _split_words(text: str) -> set[str]:

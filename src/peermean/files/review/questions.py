@@ -57,7 +57,23 @@ _OPTION_VALUES = {
 }
 """The label of each option with fixed values, and of each value other than its default."""
 _OPTION_NAME = re.compile(r"(?:(?<=set )|(?<= or )|(?<=and )|(?<=, ))([a-z_]+)\b")
-_MAX_QUANTITY_COUNT = 8
+_STATEMENT = re.compile(r"""(?:(?<!\w)'(?:[^'\\]|\\.)*+'|"(?:[^"\\]|\\.)*+"|[^;])*+""")
+"""A problem's text up to the first semicolon outside the quoted cells. The advice on options follows."""
+_MAX_QUANTITY_COUNT, _MAX_CATEGORY_COUNT = 8, 4
+
+
+def state_problem(text: str) -> str:
+    """Return the problem's `text` without its advice, which a question's answers replace."""
+    return capitalize_text(_split_problem(text)[0])
+
+
+def capitalize_text(text: str) -> str:
+    return text[:1].upper() + text[1:]
+
+
+def _split_problem(text: str) -> tuple[str, str]:
+    end = match.end() if (match := _STATEMENT.match(text)) else 0
+    return text[:end], text[end:]
 
 
 class QuestionBuilder:
@@ -72,21 +88,19 @@ class QuestionBuilder:
         """Problems with the same answers become one question."""
         groups: dict[object, list[Problem]] = {}
         for problem in problems:
-            names = tuple(_OPTION_NAME.findall(problem.text.rpartition(";")[2]))
+            names = tuple(_OPTION_NAME.findall(_split_problem(problem.text)[1]))
             has_answers = problem.answers or not _OPTION_VALUES.keys().isdisjoint(names)
             groups.setdefault((tuple(problem.answers), names) if has_answers else problem.text, []).append(
                 problem
             )
-        names_by_index = {self._sample.get_name(index): index for index in self._sample.indexes}
-        return [
-            Question(
-                first.text + (f" (and {len(others):,} more like it)" if others else ""),
-                list(self._list_answers(first)),
-                names_by_index.get(first.column or ""),
-                is_optional,
-            )
-            for first, *others in list(groups.values())[:MAX_REPORTED_ERRORS]
-        ]
+        indexes = {self._sample.get_name(index): index for index in self._sample.indexes}
+        questions = []
+        for first, *others in list(groups.values())[:MAX_REPORTED_ERRORS]:
+            answers = list(self._list_answers(first))
+            text = state_problem(first.text) if answers else capitalize_text(first.text)
+            text += f" (and {len(others):,} more like it)" if others else ""
+            questions.append(Question(text, answers, indexes.get(first.column or ""), is_optional))
+        return questions
 
     def list_settings(self) -> list[Setting]:
         """Offer each cost column's unit, and a way to undo each answer."""
@@ -132,8 +146,11 @@ class QuestionBuilder:
     def _list_answers(self, problem: Problem) -> Iterator[Choice]:
         for answer in problem.answers:
             yield from self._expand_answer(answer, problem.column)
-        for match in _OPTION_NAME.finditer(problem.text):
-            name, words = match[1], re.findall(r"[\w-]+", problem.text[match.end() :])
+        advice = _split_problem(problem.text)[1]
+        for match in _OPTION_NAME.finditer(advice):
+            name, words = match[1], re.findall(r"[\w-]+", advice[match.end() :])
+            if name in ("duplicates", "filter"):
+                yield from self._list_filter_answers()
             if name in _OPTION_VALUES:
                 values = list(_OPTION_VALUES[name][1])
                 for value in [value for value in values if value in words] or values:
@@ -141,8 +158,13 @@ class QuestionBuilder:
                         item for item in self._list_value_choices(name, value) if not item.is_selected
                     )
             elif name == "sheet":
-                yield from (Choice(f"Read {item.label!r}", {"sheet": [item.label]}) for item in self._sheets)
-                yield Choice("Read all worksheets", {"sheet": [item.label for item in self._sheets]})
+                titles = [
+                    item.label
+                    for item in self._sheets
+                    if item.is_selected or repr(item.label) in problem.text
+                ]
+                yield from (Choice(f"Read {title!r}", {"sheet": [title]}) for title in titles)
+                yield Choice(f"Read {' and '.join(map(repr, titles))}", {"sheet": titles})
             elif name == "load_column" and "load_amounts" not in words:
                 yield from self._list_role_answers(
                     "The rows of a load share", self._list_number_indexes(), name
@@ -151,11 +173,20 @@ class QuestionBuilder:
                 yield from self._list_role_answers(
                     "Multiply the rate by", self._list_quantity_indexes(None), name
                 )
-        if "version_column" in problem.text:
+        if "version_column" in advice:
             label = "They are versions: take the latest by"
             indexes = [*self._sample.date_indexes, *self._list_quantity_indexes(None)]
             unused_indexes = [index for index in indexes if self._menus.get_role(index) == "unused"]
             yield from self._list_role_answers(label, unused_indexes, "version_column")
+
+    def _list_filter_answers(self) -> Iterator[Choice]:
+        """The rows of a lane may be of several kinds, such as vans and reefers, of which one counts."""
+        for index in self._sample.indexes:
+            values = self._menus.list_distinct_values(index)
+            is_category = 1 < len(values) <= _MAX_CATEGORY_COUNT and index not in self._sample.numeric_indexes
+            for value in values if is_category and self._menus.get_role(index) == "unused" else ():
+                label = f"Only rows with {value!r} in {self._sample.get_label(index)!r}"
+                yield Choice(label, self._menus.create_filter_changes(index, [value]))
 
     def _list_role_answers(self, label: str, indexes: Sequence[int], option: str) -> Iterator[Choice]:
         for index in indexes:

@@ -108,9 +108,8 @@ class RoleMenus:
         return list(values.values())[::-1] if len(values) <= _MAX_FILTER_VALUE_COUNT else []
 
     def _find_indexes(self, columns: Sequence[str]) -> list[int]:
-        return [
-            index for column in columns if column for index in self._sample.header.find_column(column)[:1]
-        ]
+        candidates = map(self._sample.header.find_column, filter(None, columns))
+        return [indexes[0] for indexes in candidates if len(indexes) == 1]
 
     def _list_filter_values(self, index: int) -> list[str]:
         return [value for column, value in self._options.filters if self._find_indexes([column]) == [index]]

@@ -1,0 +1,311 @@
+"""Files that would give a part of a cost, or that of other loads. Each answer gives the right cost."""
+
+import pytest
+
+from peermean.errors import InvalidInputError
+from peermean.statistics.catalog import LaneSpec
+from tests.files.support import create_spec, create_workbook, preview_file, read_costs
+
+TERMS = {"period": "2027-01", "lanes": (LaneSpec("CHI-ATL", 400, 6000), LaneSpec("MEM-IND", 400, 6000))}
+SPEC, FUEL_SPEC = create_spec(**TERMS), create_spec(**TERMS, cost_includes="linehaul and fuel")
+MEAN = {"duplicates": "mean"}
+LOADS = MEAN | {"load_column": "load"}
+DELIVERED = {"filter_column": "status", "filter_value": "Delivered"}
+MOVES = (
+    "load,lane,cost,status\n101,CHI-ATL,1900,Delivered\n102,CHI-ATL,1300,Delivered\n102,CHI-ATL,800,Rolling\n"
+)
+CHARGES = "load,lane,charge,cost\n101,CHI-ATL,Linehaul,1500\n101,CHI-ATL,Fuel,400\n"
+LOAD_ROWS = "load,lane,cost\n101,CHI-ATL,1800\n102,CHI-ATL,2000\n"
+
+
+def check_answer(data, spec, options, message, answer, expected):
+    with pytest.raises(InvalidInputError, match=message):
+        read_costs(data, spec, **options)
+    assert read_costs(data, spec, **options | answer)["CHI-ATL"] == expected
+
+
+@pytest.mark.parametrize("name", ["Fuel Surcharge", "Carrier FSC", "Dieselzuschlag", "BAF", "Other Charges"])
+@pytest.mark.parametrize("column", ["Linehaul", "cost"])
+def test_unread_charge_needs_a_role_if_the_session_defines_its_costs(column, name):
+    text, options = f"lane,{column},{name}\nCHI-ATL,1500,400\n", {"cost_column": column}
+    check_answer(text, FUEL_SPEC, options, "is not counted", {"cost_column": (column, name)}, 1900)
+    assert read_costs(text, FUEL_SPEC, **options, value_meaning=f"{name}:*=count") == {"CHI-ATL": 1500}
+
+
+@pytest.mark.parametrize(
+    ("header", "values", "answer"),
+    [
+        ("Total", "1900", {"cost_column": "Total"}),
+        ("Fuel,Total", "400,1900", {"cost_column": "Total"}),
+        (
+            "Miles,FSC/mi",
+            "800,0.50",
+            {"cost_column": ("Linehaul", "FSC/mi"), "value_meaning": "FSC/mi=per Miles"},
+        ),
+        ("Fuel,Tolls", "350,50", {"cost_column": ("Linehaul", "Fuel", "Tolls")}),
+    ],
+)
+def test_linehaul_does_not_dismiss_another_form_of_the_charges(header, values, answer):
+    text = f"lane,Linehaul,{header}\nCHI-ATL,1500,{values}\n"
+    check_answer(text, FUEL_SPEC, {"cost_column": "Linehaul"}, "is not counted", answer, 1900)
+
+
+def test_charge_in_the_first_column_needs_a_role():
+    text = "fuel,lane,cost\n400,CHI-ATL,1500\n"
+    check_answer(text, FUEL_SPEC, {}, "is not counted", {"cost_column": ("cost", "fuel")}, 1900)
+
+
+def test_charge_after_the_sampled_rows_needs_a_role():
+    text = "lane,cost,fuel\n" + "CHI-ATL,1500,\n" * 399 + "CHI-ATL,1500,400\n"
+    check_answer(text, FUEL_SPEC, MEAN, "row 401", {"cost_column": ("cost", "fuel")}, 1501)
+
+
+@pytest.mark.parametrize(
+    ("header", "values"),
+    [
+        ("Linehaul,Fuel", "1500,400"),
+        ("Miles,Weight,Pallets,Stops,Origin Zip,PO #", "716,42000,24,2,60632,812"),
+        ("Miles,Rate per mile", "760,2.50"),
+        ("min,max", "400,6000"),
+        ("Min fare,Max fare", "1950,2400"),
+        ("Fuel", "0.00"),
+    ],
+)
+def test_parts_and_quantities_need_no_role(header, values):
+    assert read_costs(f"lane,cost,{header}\nCHI-ATL,1900,{values}\n", FUEL_SPEC) == {"CHI-ATL": 1900}
+
+
+def test_filter_does_not_dismiss_a_charge():
+    options = LOADS | {"filter_column": "charge", "filter_value": "Linehaul"}
+    answer = {"filter_column": ("charge", "charge"), "filter_value": ("Linehaul", "Fuel")}
+    check_answer(CHARGES, FUEL_SPEC, options, "removes the charge 'Fuel'", answer, 1900)
+    assert read_costs(CHARGES, SPEC, **options) == {"CHI-ATL": 1500}
+
+
+@pytest.mark.parametrize(
+    ("name", "outside", "inside"),
+    [
+        ("Ship Date", "2026-12-04", "2027-01-06"),
+        ("Ship Date", "2027-02-01", "2027-01-31"),
+        ("Abgang", "14.12.2026", "16.01.2027"),
+        ("Picked up", "12/14/2026 8:00 AM", "1/16/2027 9:30 PM"),
+        ("Start Date", "14-Dec-26", "16-Jan-27"),
+        ("x", "20261204", "20270106"),
+        ("Date", "46360", "46393"),
+    ],
+)
+def test_load_of_another_period_does_not_count(name, outside, inside):
+    text = f"load,{name},lane,cost\n101,{outside},CHI-ATL,1300\n102,{inside},CHI-ATL,1900\n"
+    check_answer(text, SPEC, MEAN, "outside period '2027-01'", {"date_column": name}, 1900)
+
+
+def test_month_column_selects_the_period():
+    text = "Month,lane,cost\nDec-26,CHI-ATL,1300\nJan-27,CHI-ATL,1900\n"
+    check_answer(
+        text, SPEC, MEAN, "outside period", {"filter_column": "Month", "filter_value": "Jan-27"}, 1900
+    )
+
+
+@pytest.mark.parametrize("period", ["2027-01", "Jan 2027", "Q4 2026"])
+def test_export_of_a_later_month_is_rejected(period):
+    text = "Shipped,lane,cost\n2027-03-02,CHI-ATL,1300\n2027-03-09,MEM-IND,900\n"
+    with pytest.raises(InvalidInputError, match="outside period"):
+        read_costs(text, create_spec("CHI-ATL", "MEM-IND", period=period))
+
+
+def test_date_of_the_export_does_not_vouch_for_its_loads():
+    text = (
+        "Printed,Shipped,lane,cost\n2027-01-31,2026-11-04,CHI-ATL,1300\n2027-01-31,2027-01-06,CHI-ATL,1900\n"
+    )
+    check_answer(text, SPEC, MEAN, "column 'shipped'", {"date_column": "Shipped"}, 1900)
+
+
+@pytest.mark.parametrize(
+    ("header", "first", "second"),
+    [
+        ("Shipped,Due", "2027-01-05,2027-03-06", "2027-01-30,2027-03-31"),
+        ("Shipped,Delivered", "2026-12-30,2027-01-02", "2027-01-20,2027-01-22"),
+        ("Shipped,Paid", "01/05/2027,1900-01-01", "01/02/2027,"),
+    ],
+)
+def test_export_for_the_period_needs_no_date_option(header, first, second):
+    text = f"{header},lane,cost\n{first},CHI-ATL,1800\n{second},CHI-ATL,2000\n"
+    assert read_costs(text, SPEC, **MEAN) == {"CHI-ATL": 1900}
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        LOADS | DELIVERED | {"load_amounts": "add"},
+        LOADS | DELIVERED,
+        MEAN | DELIVERED,
+        LOADS | {"load_amounts": "add", "value_meaning": "status:Rolling=skip"},
+    ],
+)
+def test_rest_of_a_load_does_not_count_as_a_whole_one(options):
+    check_answer(MOVES, SPEC, options, "load '102' has another amount", {"partial_loads": "skip"}, 1900)
+    assert read_costs(MOVES, SPEC, **options, partial_loads="keep") == {"CHI-ATL": 1600}
+
+
+@pytest.mark.parametrize("options", [MEAN, LOADS])
+def test_load_that_the_period_splits_can_be_left_out(options):
+    text = "load,day,lane,cost\n101,2027-01-09,CHI-ATL,1900\n"
+    text += "102,2027-01-31,CHI-ATL,1300\n102,2027-02-01,CHI-ATL,800\n"
+    check_answer(
+        text, SPEC, options | {"date_column": "day"}, "outside the date", {"partial_loads": "skip"}, 1900
+    )
+
+
+def test_cancelled_row_is_no_part_of_its_load():
+    assert read_costs(MOVES.replace("Rolling", "Void"), SPEC, **LOADS, **DELIVERED) == {"CHI-ATL": 1600}
+
+
+@pytest.mark.parametrize("name", ["Min Charge", "Minimum", "Floor"])
+@pytest.mark.parametrize(
+    ("column", "options"),
+    [("RPM", {}), ("Rate", {"distance_column": "Miles"}), ("Rate", {"value_meaning": "Rate=per Miles"})],
+)
+def test_minimum_charge_raises_the_product_of_a_rate(column, options, name):
+    text = f"lane,Miles,{column},{name}\nMEM-IND,700,2.50,650\nCHI-ATL,180,2.50,650\n"
+    options = options | {"cost_column": column}
+    check_answer(text, SPEC, options, "may be a minimum", {"minimum_column": name}, 650)
+    assert read_costs(text, SPEC, **options, minimum_column=name)["MEM-IND"] == 1750
+
+
+def test_percentage_applies_to_the_charge_after_its_minimum():
+    text = "lane,Miles,RPM,Min,Fuel %\nCHI-ATL,180,2.50,650,20%\nMEM-IND,700,2.50,650,20%\n"
+    options = {
+        "cost_column": ("RPM", "Fuel %"),
+        "value_meaning": "Fuel %=per 100 RPM",
+        "minimum_column": "Min",
+    }
+    assert read_costs(text, SPEC, **options) == {"CHI-ATL": 780, "MEM-IND": 2100}
+
+
+def test_minimum_distance_is_not_ignored():
+    with pytest.raises(InvalidInputError, match="'min miles' may be a minimum"):
+        read_costs(
+            "lane,Distance,RPM,Min Miles\nCHI-ATL,180,2.50,250\n",
+            SPEC,
+            cost_column="RPM",
+            distance_column="Distance",
+        )
+
+
+@pytest.mark.parametrize("name", ["Avg Revenue Per Load", "Schnitt"])
+def test_total_beside_its_mean_is_not_one_load(name):
+    text = f"lane,Umsatz,{name}\nCHI-ATL,5701.00,1900.33\nMEM-IND,1800.00,900.00\n"
+    check_answer(text, SPEC, {"cost_column": "Umsatz"}, "total of several", {"cost_column": name}, 1900.33)
+
+
+def test_total_that_grows_with_the_loads_is_not_one_load():
+    text = "lane,Loads,Revenue\nCHI-ATL,3,5700\nMEM-IND,1,900\n"
+    answer = {"value_meaning": "Revenue=total of Loads"}
+    check_answer(text, SPEC, {"cost_column": "Revenue"}, "total of several", answer, 1900)
+
+
+@pytest.mark.parametrize(
+    "footer",
+    [
+        "Total,,99000",
+        "Some data may have been omitted.,,",
+        "Note: results were truncated,,",
+        "Showing 1-2 of 320 rows,,",
+        "Page 1 of 4,,",
+    ],
+)
+def test_export_that_lacks_rows_is_rejected(footer):
+    with pytest.raises(InvalidInputError, match="may lack some loads"):
+        read_costs(f"{LOAD_ROWS}{footer}\n", SPEC, **MEAN)
+
+
+def test_export_that_ends_at_its_row_limit_is_rejected():
+    with pytest.raises(InvalidInputError, match="may lack some loads"):
+        read_costs(
+            "lane,cost\n" + "CHI-ATL,1900\n" * 1000 + "Only the first 1000 lines are shown,\n", SPEC, **MEAN
+        )
+
+
+@pytest.mark.parametrize(
+    "footer", ["Total,,3800", "Average,,1900", "Page 4 of 4,,", "2 of 2 rows,,", "For internal use only,,"]
+)
+def test_footer_of_a_complete_export_is_a_note(footer):
+    assert read_costs(f"{LOAD_ROWS}{footer}\n", SPEC, **MEAN) == {"CHI-ATL": 1900}
+
+
+@pytest.mark.parametrize(
+    ("value", "code"), [(5, '0"%"'), (5, r"0.0\%"), (5, '"%"0'), (5, '0" %"'), (0.05, "0%")]
+)
+def test_percentage_is_not_subtracted_as_an_amount(value, code):
+    data = create_workbook([["lane", "cost", "discount"], ["CHI-ATL", 2000, value]], C2=code)
+    options = {"cost_column": ("cost", "discount"), "value_meaning": "discount=subtract"}
+    check_answer(
+        data, SPEC, options, "%|percentage", {"value_meaning": "discount=subtract per 100 cost"}, 1900
+    )
+
+
+def test_percentage_of_a_deduction_is_not_added():
+    options = {"cost_column": ("cost", "discount"), "value_meaning": "discount=per 100 cost"}
+    answer = {"value_meaning": "discount=subtract per 100 cost"}
+    check_answer("lane,cost,discount\nCHI-ATL,2000,5\n", SPEC, options, answer["value_meaning"], answer, 1900)
+
+
+@pytest.mark.parametrize(
+    ("lane", "options"), [("CHI | ATL", {}), ("CHI to ATL", {}), ("CHI :: ATL", {"lane_separator": "::"})]
+)
+def test_lane_with_another_separator(lane, options):
+    assert read_costs(f"lane,cost\n{lane},1900\n", SPEC, **options) == {"CHI-ATL": 1900}
+
+
+@pytest.mark.parametrize("header", ["", "id,from,to,amount\n", "Rates\n\nid,hub,hub,\n"])
+@pytest.mark.parametrize("first_id", [1, 2])
+def test_columns_are_named_by_position(header, first_id):
+    text = f"{header}{first_id},CHI,ATL,1900\n3,MEM,IND,900\n"
+    costs = read_costs(text, SPEC, origin_column="2", destination_column="3", cost_column="4")
+    assert costs == {"CHI-ATL": 1900, "MEM-IND": 900}
+
+
+def test_latest_version_of_a_load_counts():
+    text = "load,lane,cost,changed\n101,CHI-ATL,1800,1/15/2027 1:00 PM\n101,CHI-ATL,1700,1/15/2027 9:00 AM\n"
+    preview = preview_file(
+        text + "102,CHI-ATL,2000,1/15/2027 9:00 AM\n", SPEC, **LOADS, load_amounts="repeated"
+    )
+    assert (preview.lanes[0].cost, [row.row for row in preview.skipped_rows]) == (1900, [3])
+
+
+def test_version_replaces_a_lane_and_a_status():
+    text = "load,lane,cost,status,v\n101,MEM-IND,900,Delivered,9\n101,CHI-ATL,1900,Delivered,10\n"
+    text += "102,CHI-ATL,2500,Delivered,1\n102,CHI-ATL,2500,Void,2\n"
+    assert read_costs(text, SPEC, **LOADS, **DELIVERED, version_column="v") == {"CHI-ATL": 1900}
+
+
+def test_stops_with_times_are_not_taken_for_versions():
+    text = (
+        "load,lane,cost,stop,time\n101,CHI-ATL,1200,1,2027-01-05 04:00\n101,CHI-ATL,700,2,2027-01-05 09:00\n"
+    )
+    check_answer(
+        text, SPEC, LOADS | {"load_amounts": "repeated"}, "different amounts", {"load_amounts": "add"}, 1900
+    )
+
+
+@pytest.mark.parametrize("options", [{}, {"distance_column": "miles"}])
+def test_declared_rate_is_added_to_a_named_one(options):
+    text = "lane,miles,rate_per_mile,fuel_rate\nCHI-ATL,700,2.00,0.20\n"
+    columns = {"cost_column": ("rate_per_mile", "fuel_rate"), "value_meaning": "fuel_rate=per miles"}
+    assert read_costs(text, SPEC, **columns, **options) == {"CHI-ATL": 1540}
+
+
+def test_word_among_times_is_a_placeholder_unless_it_cancels_the_load():
+    text = "lane,cost,eta\nCHI-ATL,1800,07:00\nCHI-ATL,2000,TBD\nCHI-ATL,1900,09:15\n"
+    assert read_costs(text, SPEC, **MEAN) == {"CHI-ATL": 1900}
+    check_answer(text.replace("TBD", "CXL"), SPEC, MEAN, "'CXL'", {"value_meaning": "eta:CXL=skip"}, 1850)
+
+
+def test_boolean_columns_describe_loads_unless_they_mark_exceptions():
+    text = "lane,cost,tendered,sandbox\n" + "CHI-ATL,1800,True,False\nCHI-ATL,2000,False,False\n" * 2
+    assert read_costs(text.replace("2000,False,False", "2000,False,True"), SPEC, **MEAN) == {"CHI-ATL": 1900}
+    answer = {"value_meaning": ("sandbox:True=skip", "sandbox:False=count")}
+    with pytest.raises(InvalidInputError, match="column 'sandbox'"):
+        read_costs(text + "CHI-ATL,2600,True,True\n", SPEC, **MEAN)
+    answer["value_meaning"] += ("tendered:*=count",)
+    assert read_costs(text + "CHI-ATL,2600,True,True\n", SPEC, **MEAN, **answer) == {"CHI-ATL": 1900}
