@@ -43,7 +43,7 @@ def count_sharings(monkeypatch):
 
 @pytest.mark.parametrize(
     "last_upload_delay_seconds",
-    [0, pytest.param(12, marks=pytest.mark.xfail(reason="a slow issuer is replaced"))],
+    [0, 12],
 )
 def test_retries_on_slow_processors_share_each_input_once(monkeypatch, last_upload_delay_seconds):
     """As in `benchmarks.fault_load`, the clients retry when all their calls have ended."""

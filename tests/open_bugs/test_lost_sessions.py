@@ -1,10 +1,6 @@
-"""Sessions that lost disks, overload or their organizer keep from a result."""
-
-from functools import partial
+"""Sessions that lost disks or their organizer keep from a result."""
 
 from peermean.testing.checked_network import CheckedNetwork
-from peermean.testing.freight import generate_market
-from peermean.testing.resources import Resources
 from tests.faults.test_lost_sessions import lose_disks
 from tests.open_bugs.support import MEMBER_COUNT, parametrize_trigger
 
@@ -29,30 +25,3 @@ def test_session_ends_although_its_organizer_never_closes_it(closing_seconds):
         node.clock_skew_seconds += 400 * 86_400
     simulation.run_for(60)
     assert network.get_status(1, session_id).is_final
-
-
-@parametrize_trigger("session_count", 1, 8, "nothing slows an organizer down to the sustainable rate")
-def test_every_accepted_session_of_a_series_gets_a_result(session_count):
-    """Every member submits 10 s before the close. Slow uplinks replace the load of a large alliance."""
-    network = CheckedNetwork(9, seed=1, resources=Resources(uplink_bits_per_second=1e6))
-    simulation, session_ids = network.simulation, []
-    simulation.run_for(5)
-
-    def submit_when_known(member, session_id):
-        if (status := simulation.get_status(member, session_id)) is None:
-            simulation.call_later(0.1, partial(submit_when_known, member, session_id))
-        elif status == "open":
-            network.submit_input(member, session_id)
-
-    for index in range(session_count):
-        closes_at, market = (
-            simulation.nodes[0].host.get_unix_seconds() + 10,
-            generate_market(9, 200, index, True),
-        )
-        session_ids.append(network.announce_session(market=market, topic=str(index), closes_at=closes_at))
-        for member in network.members:
-            submit_when_known(member, session_ids[-1])
-        simulation.run_for(0.3)
-    for session_id in session_ids:
-        simulation.wait_until_final(session_id, [0], 600)
-    assert {simulation.get_status(0, session_id) for session_id in session_ids} == {"done"}

@@ -1,13 +1,19 @@
 """While most members have a backlog of requests, a close waits for it. A single member's delays nothing."""
 
+from functools import partial
+
 import pytest
 
+from peermean.errors import OverloadError
 from peermean.protocol.chain.admission import OpenSessions
 from peermean.protocol.chain.inputs import BACKLOG_SECONDS
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
 from peermean.protocol.entry.frames import Certify, MaskRequest, Register
+from peermean.testing.checked_network import CheckedNetwork
+from peermean.testing.freight import generate_market
 from peermean.testing.input_call import start_input_call
+from peermean.testing.resources import Resources
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.protocol.entry.support import alter_frames
@@ -130,3 +136,34 @@ def test_close_awaits_an_entry_only_if_it_is_about_as_slow_as_the_others(lag_fac
     counted, _ = measure_close(session)
     assert counted == (EVERYONE if is_counted else other_members)
     assert calls[late_member].is_acknowledged == is_counted
+
+
+@pytest.mark.parametrize("session_count", [8, 24])
+def test_every_accepted_session_of_a_series_gets_a_result(session_count):
+    """Every member submits 10 s before the close. Slow uplinks replace the load of a large alliance."""
+    network = CheckedNetwork(9, seed=1, resources=Resources(uplink_bits_per_second=1e6))
+    simulation, session_ids = network.simulation, []
+    simulation.run_for(5)
+
+    def submit_when_known(member, session_id):
+        if (status := simulation.get_status(member, session_id)) is None:
+            simulation.call_later(0.1, partial(submit_when_known, member, session_id))
+        elif status == "open":
+            network.submit_input(member, session_id)
+
+    for index in range(session_count):
+        closes_at, market = (
+            simulation.nodes[0].host.get_unix_seconds() + 10,
+            generate_market(9, 200, index, True),
+        )
+        try:
+            session_ids.append(network.announce_session(market=market, topic=str(index), closes_at=closes_at))
+        except OverloadError:
+            break
+        for member in network.members:
+            submit_when_known(member, session_ids[-1])
+        simulation.run_for(0.3)
+    assert len(session_ids) >= 8
+    for session_id in session_ids:
+        simulation.wait_until_final(session_id, [0], 600)
+    assert {simulation.get_status(0, session_id) for session_id in session_ids} == {"done"}

@@ -35,6 +35,7 @@ from peermean.protocol.core.timeouts import (
     INPUT_CALL_SECONDS,
     LINGER_SECONDS,
     MAX_LAG_SECONDS,
+    OUTAGE_SECONDS,
     PROPAGATION_SECONDS,
 )
 from peermean.protocol.instance.session_part import SessionPart
@@ -76,6 +77,7 @@ class SessionState:
     terms: SessionTerms | None = None
     min_wait_seconds: float = 0.0
     """From the close to the freeze, for the reports of pending requests to arrive."""
+    awaits_backlog: bool = False
     due_at_seconds: float = math.inf
     """The end of its grace period, which any member can use up without causing load."""
     manifest_slot_number: int | None = None
@@ -169,8 +171,8 @@ class AdmittedSessions:
         """Freeze the sessions with a valid close, except for `migrating_ids`.
 
         Within its grace period, a session waits for the reports of pending requests, and while `is_awaited`.
-        With `has_backlog`, any session waits for its remaining entries, for as long as a call can last. That
-        delays a shard only if over 28 of its indexes have a backlog.
+        With `has_backlog`, any session waits for its remaining entries, so that an overload costs it no
+        inputs. That delays a shard only if over 28 of its indexes have a backlog.
         """
         submitter = self._pipeline.entry.submitter
         report_seconds = ANSWER_ROUND_TRIPS * self._services.clock.round_trip_seconds
@@ -188,9 +190,14 @@ class AdmittedSessions:
                         self._host.call_later(delay_seconds, self._on_timeout)
         session_ids = []
         for session_id in self.list_sessions(SessionStage.CLOSING):
-            wait_seconds = self.states[session_id].min_wait_seconds
-            if has_backlog and submitter.is_awaiting_entries(session_id):
-                wait_seconds = INPUT_CALL_SECONDS
+            state = self.states[session_id]
+            wait_seconds = state.min_wait_seconds
+            # On a full uplink a request can look blocked, and then no longer counts for `has_backlog`.
+            state.awaits_backlog = (has_backlog and submitter.is_awaiting_entries(session_id)) or (
+                state.awaits_backlog and submitter.has_call(session_id)
+            )
+            if state.awaits_backlog:
+                wait_seconds = self._compute_backlog_wait_seconds(session_id)
             elif is_awaited(session_id):
                 wait_seconds = self._get_grace_seconds(session_id)
             if self.get_stage_seconds(session_id) >= wait_seconds and session_id not in migrating_ids:
@@ -313,6 +320,14 @@ class AdmittedSessions:
         load.open_session(session_id, age_seconds, (spec.closes_at or math.inf) - announced_at)
         state.session, state.terms = session, terms
         self._apply_event(session_id, SessionEvent.SOURCES_FETCHED)
+
+    def _compute_backlog_wait_seconds(self, session_id: bytes) -> float:
+        """Unless an entry has ended since the close, the backlog may be due to an outage."""
+        submitter = self._pipeline.entry.submitter
+        if submitter.load.seconds_since_entry < self.get_stage_seconds(session_id):
+            return OUTAGE_SECONDS
+        running = submitter.find_dealing_operation()
+        return min(INPUT_CALL_SECONDS + (running.max_upload_seconds if running else 0.0), OUTAGE_SECONDS)
 
     def _get_grace_seconds(self, session_id: bytes) -> float:
         return terms.grace_seconds if (terms := self.find_terms(session_id)) else 0.0

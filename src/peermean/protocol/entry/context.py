@@ -35,10 +35,6 @@ def estimate_upload_seconds(byte_count: float) -> float:
     return byte_count / timeouts.MIN_UPLINK_BYTES_PER_SECOND
 
 
-def is_long_upload(scope: Scope) -> bool:
-    return _estimate_sharing_seconds(sum(scope.aligned_lengths)) > timeouts.IDLE_ROUND_SECONDS
-
-
 def _estimate_sharing_seconds(length: int) -> float:
     return estimate_upload_seconds(SHARE_COUNT * ELEMENT_SIZE * length / ROW_COUNT)
 
@@ -64,8 +60,6 @@ class EntryContext:
         """Those with a verified fraud proof. They get no further receipts."""
         self.silent_holders: dict[int, float] = {}
         """For each holder that owes a receipt, the clock's round trip count at the first unanswered share."""
-        self.long_entry_at_seconds = -math.inf
-        """Until when this member is the owner, the issuer or a holder of a burst or a long sharing."""
         self.has_backlog = False
         """Whether this member's requests take so long that they may miss their closes."""
         self.upload_time_share = 1.0
@@ -185,17 +179,6 @@ class EntryContext:
     def estimate_upload_round_trips(self, length: int) -> float:
         """Return the time for a packed sharing of `length` elements on the slowest supported uplink."""
         return _estimate_sharing_seconds(length) / self.services.clock.round_trip_seconds
-
-    def record_long_entry(self, remaining_seconds: float = 0.0) -> None:
-        end_seconds = self.services.clock.get_seconds() + remaining_seconds
-        self.long_entry_at_seconds = max(self.long_entry_at_seconds, end_seconds)
-
-    def record_entry_share(self, session_ids: Iterable[bytes]) -> None:
-        """A long sharing still needs this holder's uplink, for its receipt and perhaps its signature."""
-        length = sum(self.get_aligned_length(key) for key in session_ids if key in self.sessions)
-        upload_seconds = self.upload_time_share * _estimate_sharing_seconds(length)
-        if upload_seconds > timeouts.IDLE_ROUND_SECONDS:
-            self.record_long_entry(CONCURRENT_SHARING_COUNT * upload_seconds)
 
     def generate_seed(self) -> bytes:
         return self.services.host.generate_random_bytes(DIGEST_SIZE)

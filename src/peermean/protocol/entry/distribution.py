@@ -40,6 +40,8 @@ MIN_RECEIPT_WAIT_SECONDS = MIN_ROUND_TRIP_SECONDS / 4
 MAX_RECEIPT_WAIT_COUNT = 4
 MAX_LOAD_SECONDS = INPUT_CALL_SECONDS / 10
 """The most that slow receipts add to a wait, besides the upload. An outage may have delayed them."""
+MAX_STALL_SECONDS = INPUT_CALL_SECONDS / 2
+"""The most that this member's own stalls add to the time of its sharing. A longer one is a pause."""
 
 
 @dataclass
@@ -159,7 +161,7 @@ class Distribution:
         clock = self._context.services.clock
         seconds = clock.get_seconds() - self.started_at_seconds
         with_stalls = self._context.services.host.get_monotonic_seconds() - self._started_at_monotonic_seconds
-        self.quorum_seconds = max(seconds, min(with_stalls, MAX_LOAD_SECONDS))
+        self.quorum_seconds = max(seconds, min(with_stalls, MAX_STALL_SECONDS))
         upload_seconds = estimate_upload_seconds(SHARE_COUNT * self._offset_bytes)
         self._context.upload_time_share = min(seconds / upload_seconds, 1.0)
         if self._awaited_holders:

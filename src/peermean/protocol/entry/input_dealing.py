@@ -43,7 +43,7 @@ class InputDealing:
         self._awaited_since_seconds = math.inf
         """When the first request of the issuer's current step left."""
         self._request_probe: QueueProbe | None = None
-        """It measures the time in which the mask request and its answer are only queued."""
+        """It measures the time in which the current step's request and its answer are only queued."""
         self._has_busy_notice = False
         """For the issuer's current step."""
         distributions.busy_listeners[scope.issuer, self.request_id] = self._record_busy_notice
@@ -99,6 +99,7 @@ class InputDealing:
     def begin_certification(self, suspects_issuer: bool = False) -> None:
         if distribution := self.distribution:
             self.certification = Certification(self._context, distribution, suspects_issuer)
+            self._request_probe = None
             self._awaited_since_seconds = self._context.services.clock.get_seconds()
 
     def get_awaited_seconds(self) -> float:
@@ -109,7 +110,7 @@ class InputDealing:
         seconds = services.clock.get_seconds() - self._awaited_since_seconds
         if self._has_busy_notice:
             return seconds - self._estimate_queue_seconds()
-        if self.distribution is None and seconds > REQUEST_ROUND_TRIPS * services.clock.round_trip_seconds:
+        if seconds > REQUEST_ROUND_TRIPS * services.clock.round_trip_seconds:
             self._request_probe = self._request_probe or QueueProbe(
                 services.delivery_tracker, services.clock, [self.scope.issuer], 1
             )

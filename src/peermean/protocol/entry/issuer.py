@@ -15,7 +15,7 @@ from peermean.crypto.sharing.entry import deal_mask
 from peermean.crypto.sharing.layout import BatchCircuit
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.core.timeouts import OUTAGE_SECONDS
-from peermean.protocol.entry.context import EntryContext, RefusalError, is_long_upload
+from peermean.protocol.entry.context import EntryContext, RefusalError
 from peermean.protocol.entry.distribution import Distribution, Distributions
 from peermean.protocol.entry.frames import BUSY_REASON, Cause, Challenge, MaskOffer, MaskRelease, MaskRequest
 from peermean.protocol.entry.header import Scope, compute_issuer_statement, verify_header, verify_scope
@@ -66,8 +66,6 @@ class Issuer:
                 self._delete_mask(key)
 
     def handle_round(self) -> None:
-        if any(is_long_upload(mask.scope) for mask in self._masks.values()):
-            self._context.record_long_entry()
         for key, mask in list(self._masks.items()):
             mask.challenge_count = 0
             if self._context.services.clock.get_seconds() - mask.used_at_seconds > OUTAGE_SECONDS:

@@ -6,7 +6,7 @@ as soon as they can use all processor time, and every close waits in the same qu
 | While entries are slow                                       | At most until                            |
 |--------------------------------------------------------------|------------------------------------------|
 | Entries and lane masks of new sessions wait for further ones | The session is `MAX_PACING_SECONDS` old  |
-| A closed session waits for its entries                       | `INPUT_CALL_SECONDS` after the close     |
+| A closed session waits for its entries                       | `OUTAGE_SECONDS` after the close         |
 | An organizer's node refuses announcements                    | Its own calls fit `MAX_DRAIN_SECONDS`    |
 
 Members report nothing. Each one's sample of the load is its own entries, and those whose shares it holds.
@@ -57,6 +57,8 @@ class EntryLoad:
         self._admitted_at_seconds = -math.inf
         self._started_at_seconds = self._ended_at_seconds = -math.inf
         """Of this member's latest entry, up to its certificate."""
+        self._registered_at_seconds = -math.inf
+        """Of another member's latest entry."""
         self._session_count = 0
         self._was_slow = False
         """Whether the entry before that one was recent, and had waited in queues."""
@@ -75,6 +77,11 @@ class EntryLoad:
         round_trip_seconds = self._services.clock.estimate_idle_round_trip_seconds()
         idle_seconds = ENTRY_ROUND_TRIPS * round_trip_seconds + 2 * MIN_ROUND_TRIP_SECONDS
         return max(self._ended_at_seconds - self._started_at_seconds - idle_seconds, 0.0)
+
+    @property
+    def seconds_since_entry(self) -> float:
+        """The time since the latest entry of this member, or of one whose share it holds, has ended."""
+        return self._get_seconds() - max(self._ended_at_seconds, self._registered_at_seconds)
 
     @property
     def is_pausing(self) -> bool:
@@ -125,7 +132,8 @@ class EntryLoad:
 
     def record_peer_registration(self, version_digest: bytes) -> None:
         if (shared_at_seconds := self._share_times.pop(version_digest, None)) is not None:
-            self._peer_durations.append(self._get_seconds() - shared_at_seconds)
+            self._registered_at_seconds = self._get_seconds()
+            self._peer_durations.append(self._registered_at_seconds - shared_at_seconds)
 
     def may_wait(self, session_ids: Collection[bytes]) -> bool:
         """Return whether a sharing for `session_ids` would gain from further sessions, and has the time."""

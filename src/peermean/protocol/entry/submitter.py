@@ -29,7 +29,7 @@ from peermean.protocol.entry import frames
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.entry.calls import Call, Operation, RequestKey, count_unrefused_calls, is_burst
 from peermean.protocol.entry.certification import LOAD_FACTOR
-from peermean.protocol.entry.context import MAX_BATCH_LENGTH, EntryContext, is_long_upload
+from peermean.protocol.entry.context import MAX_BATCH_LENGTH, EntryContext
 from peermean.protocol.entry.debouncer import Debouncer
 from peermean.protocol.entry.distribution import MAX_LOAD_SECONDS, Distributions
 from peermean.protocol.entry.floor_rounds import FloorRounds
@@ -140,6 +140,9 @@ class Submitter:
     def has_repeatable_entry(self, session_id: bytes) -> bool:
         return session_id in self._repeatable_entries
 
+    def has_call(self, session_id: bytes) -> bool:
+        return session_id in self._calls
+
     def is_awaiting_entries(self, session_id: bytes) -> bool:
         """Return whether this member's own request, or probably another's, is still to be registered."""
         return session_id in self._calls or self.load.has_recent_share(session_id)
@@ -171,9 +174,6 @@ class Submitter:
     def handle_round(self) -> None:
         self._debouncer.handle_round()
         self.floor_rounds.handle_round({call.session_id for call in self._list_calls(None)})
-        scopes = (item.dealing.scope for item in self._operations.values() if item.dealing)
-        if self._debouncer.is_holding or any(map(is_long_upload, scopes)):
-            self._context.record_long_entry()
         if self._services.own_index in self._context.fraudulent_dealers:
             self._fail_uncertified_inputs()
         for operation in list(self._operations.values()):
