@@ -343,7 +343,7 @@ def test_light_members_count_only_in_the_first_pass(tmp_path):
             for member in cluster.light_members[:light_count]:
                 output = run_command("session", "submit", session_id, file, "--config", member.config_file)
                 assert "has 3 passes" in output
-                assert "a light member counts only in the first" in output
+                assert "or a light member's app, running" in output
             clients[0].close_session(session_id)
             reports.append(clients[1].wait_for_prices(session_id, TIMEOUT_SECONDS))
     finally:

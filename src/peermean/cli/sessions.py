@@ -423,8 +423,7 @@ def _print_report(report: ReadReport) -> None:
     if report.pass_count and report.pass_count > 1:
         lines.append(
             f"The session has {report.pass_count} passes, and each takes one session of the exposure budget. "
-            "Keep your node running until `peermean session prices` shows the last; a light member counts "
-            "only in the first."
+            "Keep your node, or a light member's app, running until `peermean session prices` shows the last."
         )
     _print_lines(lines)
     print_limits(report.limits)

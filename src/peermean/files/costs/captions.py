@@ -8,7 +8,6 @@ import re
 from collections.abc import Sequence
 from itertools import islice
 
-from peermean.files.costs.label_columns import SAMPLE_ROW_COUNT
 from peermean.files.costs.problems import create_meaning_answer, create_problem_error, list_conversion_answers
 from peermean.files.costs.vocabulary import FLAT_UNIT, QUANTITY_PATTERNS, SCALE_WORD
 from peermean.files.meanings import ValueMeanings
@@ -16,7 +15,7 @@ from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import MAX_QUOTED_LENGTH, Grid, normalize_column_name
 from peermean.files.readers.currencies import COMMON_CODES, find_currency_code, find_stated_currencies
 from peermean.files.readers.numbers import is_number
-from peermean.files.readers.tables import Table
+from peermean.files.readers.tables import SAMPLE_ROW_COUNT, Table
 
 CAPTION_COLUMN = "caption"
 _MAX_LENGTH = 1000
@@ -92,7 +91,7 @@ class CaptionChecker:
         self._check_text("the sheet's name", self._table.grid.title or "")
         for row_number, cells in self._table.read_title_rows():
             self.check_row(row_number, [str(cell).strip() for cell in cells], False)
-        rows = [cells for _, cells in islice(self._table.read_rows(), SAMPLE_ROW_COUNT)]
+        rows = self._table.first_rows
         used_indexes = {
             *self._table.indexes,
             *(index for cells in rows for index, cell in enumerate(cells) if cell),

@@ -6,9 +6,10 @@ from functools import cached_property
 from itertools import combinations, islice
 
 from peermean.files.costs.cost_tables import CostTable
-from peermean.files.costs.label_columns import SAMPLE_ROW_COUNT, split_column_name
+from peermean.files.costs.label_columns import split_column_name
 from peermean.files.readers.cells import Cell
 from peermean.files.readers.numbers import parse_possible_values
+from peermean.files.readers.tables import SAMPLE_ROW_COUNT
 
 Values = dict[int, float]
 """The numbers of one row, by column index."""

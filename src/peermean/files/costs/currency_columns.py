@@ -4,9 +4,8 @@ import re
 from collections import Counter
 from collections.abc import Sequence
 from functools import lru_cache
-from itertools import islice
 
-from peermean.files.costs.label_columns import CACHE_SIZE, SAMPLE_ROW_COUNT, split_column_name
+from peermean.files.costs.label_columns import CACHE_SIZE, split_column_name
 from peermean.files.costs.matrices import COST_WORD
 from peermean.files.meanings import ValueMeanings
 from peermean.files.readers.cells import Cell
@@ -116,7 +115,7 @@ class CurrencyColumns:
 
 def _find_code_columns(table: Table) -> list[int]:
     """Return the unrequested columns in which most of the first rows have a currency code."""
-    rows = [cells for _, cells in islice(table.read_rows(), SAMPLE_ROW_COUNT) if any(cells)]
+    rows = list(filter(any, table.first_rows))
     counts = Counter(
         index
         for cells in rows

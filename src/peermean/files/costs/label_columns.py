@@ -3,7 +3,6 @@
 import re
 from collections.abc import Sequence
 from functools import cache, cached_property, lru_cache, partial
-from itertools import islice
 
 from peermean.files.costs.vocabulary import (
     DESCRIPTION_COLUMN,
@@ -19,14 +18,13 @@ from peermean.files.costs.vocabulary import (
 )
 from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
-from peermean.files.readers.cells import Cell, Label, normalize_column_name
+from peermean.files.readers.cells import Label, normalize_column_name
 from peermean.files.readers.currencies import find_stated_currencies
 from peermean.files.readers.numbers import is_number, is_placeholder
 from peermean.files.readers.tables import Table
 
 CACHE_SIZE = 4096
 _MAX_LABEL_LENGTH = 80
-SAMPLE_ROW_COUNT = 200
 _NUMBER_OR_CODE = re.compile(r"[-+($€£ ]*\d|\S*\d{3}\S*$")
 _WORD_BOUNDARY = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=Per[A-Z])")
 _TIME_OF_DAY = re.compile(r"(?<![0-9])[0-2]?[0-9]:[0-5][0-9]")
@@ -89,12 +87,10 @@ class LabelColumns:
         role = self.get_role(index)
         if role != "other":
             return role
-        texts = [text for row in self._sample if index < len(row) and (text := str(row[index]).strip())]
+        texts = [
+            text for row in self._table.first_rows if index < len(row) and (text := str(row[index]).strip())
+        ]
         return "remark" if 2 * sum(map(bool, map(_TIME_OF_DAY.search, texts))) > len(texts) else role
-
-    @cached_property
-    def _sample(self) -> list[Sequence[Cell]]:
-        return [row for _, row in islice(self._table.read_rows(), SAMPLE_ROW_COUNT)]
 
     def read_labels(self, texts: Sequence[str]) -> list[Label]:
         """Take the rows in file order, because an export may have a load's status only on its first."""
@@ -111,7 +107,7 @@ class LabelColumns:
 
     def _scan_for_valid_status(self, index: int) -> bool:
         """Whether the column also marks loads that count. If it marks only the others, empty means valid."""
-        texts = {str(row[index]).strip() for row in self._sample if index < len(row)} - {""}
+        texts = {str(row[index]).strip() for row in self._table.first_rows if index < len(row)} - {""}
         labels = filter(None, (self._create_label(index, "status", text) for text in texts))
         return any(label.kind in ("valid", "count") for label in labels)
 
@@ -172,7 +168,7 @@ class LabelColumns:
         """The columns that have a value other than 0 and 1 in the first rows, and so are no flags."""
         return {
             index
-            for row in self._sample
+            for row in self._table.first_rows
             for index, cell in enumerate(row)
             if str(cell).strip() not in ("", "0", "1")
         }

@@ -6,7 +6,7 @@ from datetime import date
 from itertools import islice
 
 from peermean.files.costs.findings import Findings
-from peermean.files.costs.label_columns import SAMPLE_ROW_COUNT, split_column_name
+from peermean.files.costs.label_columns import split_column_name
 from peermean.files.costs.problems import Answer, create_meaning_answer
 from peermean.files.costs.validity import VALIDITY_COLUMN, parse_limit
 from peermean.files.meanings import ValueMeanings
@@ -21,6 +21,7 @@ DateRange = tuple[date, date]
 
 _TIME_OF_DAY = re.compile(r"[ T][0-9]{1,2}:.*")
 _TRIP_LIMIT_COLUMN = re.compile(r"(?:start|end)(?: (?:date|dt))?")
+_MAX_TESTED_COUNT = 20
 _MAX_TRANSIT_DAYS = 14
 _MAX_NUMERIC_DATE_DISTANCE_DAYS = 400
 """A number is a date by its value alone only near the period. Other numbers are IDs or ZIP codes."""
@@ -39,8 +40,8 @@ def list_date_options(column: str, period: str, dates: DateRange) -> tuple[tuple
 
 
 def has_dates(name: str, texts: Iterable[str], dates: DateRange) -> bool:
-    """Whether most of the `texts` in the column `name` are days or months."""
-    values = [text for text in texts if text and not is_placeholder(text)]
+    """Whether most of the first `texts` in the column `name` are days or months."""
+    values = list(islice((text for text in texts if text and not is_placeholder(text)), _MAX_TESTED_COUNT))
     return 2 * sum(_is_date(name, text, dates) for text in values) > len(values)
 
 
@@ -86,7 +87,6 @@ class LoadDateChecker:
         self._has_loads = options.has_loads
         dates = None if options.date_column else find_period_range(period)
         self._dates = dates or (date.min, date.max)
-        rows = [cells for _, cells in islice(table.read_rows(), SAMPLE_ROW_COUNT)] if dates else []
         self._rows: dict[int, dict[str, int]] = {}
         """By column, the first row with each date."""
         self._record_count = 0
@@ -96,7 +96,9 @@ class LoadDateChecker:
             is_trip_limit = (load_index is not None or options.has_loads) and _TRIP_LIMIT_COLUMN.fullmatch(
                 name
             )
-            texts = {str(cells[index]).strip() for cells in rows if index < len(cells)}
+            texts = dict.fromkeys(
+                str(cells[index]).strip() for cells in table.first_rows if index < len(cells)
+            )
             is_validity = VALIDITY_COLUMN.fullmatch(split_column_name(table, index)) and not is_trip_limit
             if not is_validity and has_dates(name, texts, self._dates):
                 self._rows[index] = {}

@@ -5,13 +5,13 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
-from itertools import chain, islice, starmap
+from itertools import chain, starmap
 from operator import ne
 
 from peermean.files.costs.additivity import CHARGE_KINDS
 from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.findings import Findings
-from peermean.files.costs.label_columns import CACHE_SIZE, SAMPLE_ROW_COUNT, split_column_name
+from peermean.files.costs.label_columns import CACHE_SIZE, split_column_name
 from peermean.files.costs.matrices import COST_WORD, OTHER_QUANTITY
 from peermean.files.costs.problems import Answer, create_dismissal, list_row_answers
 from peermean.files.costs.vocabulary import QUANTITY_UNIT, VOID_WORD
@@ -84,7 +84,7 @@ class ReferenceColumn:
 
 def _find_code_columns(table: Table, indexes: list[int]) -> list[int]:
     """Return those of `indexes` whose first values are codes of one length, and no amounts or quantities."""
-    rows = [row for _, row in islice(table.read_rows(), SAMPLE_ROW_COUNT)] if indexes else []
+    rows = table.first_rows
     code_indexes = []
     for index in indexes:
         name = split_column_name(table, index)

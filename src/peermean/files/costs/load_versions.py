@@ -5,11 +5,9 @@ from collections import defaultdict
 from collections.abc import Sequence
 from datetime import time
 from decimal import Decimal
-from itertools import islice
 
 from peermean.errors import InvalidInputError
 from peermean.files.costs.cost_tables import CostTable
-from peermean.files.costs.label_columns import SAMPLE_ROW_COUNT
 from peermean.files.costs.loads import is_load_number
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Cell, quote_cell
@@ -58,7 +56,7 @@ def _hash_cells(cells: Sequence[Cell], indexes: Sequence[int]) -> int:
 def _find_timestamp_column(source: CostTable) -> int | None:
     indexes = {
         index
-        for _, cells in islice(source.table.read_rows(), SAMPLE_ROW_COUNT)
+        for cells in source.table.first_rows
         for index, cell in enumerate(cells[: len(source.table.names)])
         if _TIME.search(text := str(cell).strip()[:64]) and parse_possible_dates(text)
     }

@@ -8,7 +8,6 @@ saved one.
 
 import re
 from collections import Counter
-from itertools import islice
 from typing import Any
 from zlib import crc32
 
@@ -29,7 +28,6 @@ from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 
 _NUMBER = re.compile("[0-9]{1,18}")
-_SAMPLED_ROW_COUNT = 200
 _SAMPLED_COLUMN_COUNT = 500
 _SAMPLED_COST_COUNT = 32
 _COLUMN_OPTIONS = frozenset({"lane_column", "origin_column", "cost_column", "volume_column"})
@@ -211,7 +209,7 @@ def describe_selection(
 ) -> Selection:
     """A column is numeric if its first rows have at least half as many numbers as the cost column's."""
     source, counts = file.tables[0], Counter[int]()
-    for _, cells in islice(source.table.read_rows(), _SAMPLED_ROW_COUNT):
+    for cells in source.table.first_rows:
         counts.update(index for index, cell in enumerate(cells[:_SAMPLED_COLUMN_COUNT]) if is_number(cell))
     min_count = max(1, counts[source.cost_indexes[0]] / 2)
     costs = (

@@ -8,7 +8,6 @@ from peermean.files.costs.charge_columns import is_unit_rate
 from peermean.files.costs.column_sample import ColumnSample, is_product, parse_value
 from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.findings import Findings
-from peermean.files.costs.label_columns import SAMPLE_ROW_COUNT
 from peermean.files.costs.load_numbers import INVOICE_COLUMN, LOAD_COLUMN
 from peermean.files.costs.matrices import COST_WORD, OTHER_QUANTITY
 from peermean.files.costs.problems import Answer, create_dismissal, create_meaning_answer
@@ -30,6 +29,7 @@ from peermean.files.readers.numbers import (
     parse_possible_values,
     remove_percent_sign,
 )
+from peermean.files.readers.tables import SAMPLE_ROW_COUNT
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.spec import SessionSpec
 
@@ -277,8 +277,9 @@ class UnreadAmountChecker:
         # Over half of most costs is another price of the loads, unless a load has none.
         large_count = sum(2 * row[index] > row[cost_index] > 0 for row in rows)
         is_price = all(row[index] for row in rows) and 2 * large_count > len(rows) > 1
-        # The review of a layout shows these too, because its confirmation dismisses them at no cost.
-        has_deductions = has_amounts and (bool(self._options.confirm_layout) or not (is_ratio or is_price))
+        # The review of a layout shows these too, and its confirmation dismisses them.
+        is_exempt = (is_ratio or is_price) and not self._options.confirm_layout
+        has_deductions = (has_amounts or is_ratio) and not is_exempt
         is_part = self._sample.is_sum(rows, cost_index, [index])
         return first_row if (has_deductions or has_codes) and not is_part else None
 

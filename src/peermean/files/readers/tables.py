@@ -5,11 +5,12 @@ Rows above the header are a title. For text, the delimiter is the one under whic
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import cached_property
 from itertools import dropwhile, islice, takewhile
 
 from peermean.errors import InvalidInputError
 from peermean.files.options import ReadOptions
-from peermean.files.readers.cells import Grid, Row, normalize_column_name, quote_cells
+from peermean.files.readers.cells import Cell, Grid, Row, normalize_column_name, quote_cells
 from peermean.files.readers.grids import TableNotFoundError
 from peermean.files.readers.headers import (
     MAX_HEADER_ROW,
@@ -22,6 +23,8 @@ from peermean.files.readers.headers import (
 )
 
 __all__ = ["Table", "TableNotFoundError", "find_tables", "normalize_column_name"]
+
+SAMPLE_ROW_COUNT = 200
 
 
 @dataclass(frozen=True)
@@ -38,6 +41,11 @@ class Table:
     def read_rows(self) -> Iterator[Row]:
         """Yield the rows below the header, with any number of cells each. Every call starts anew."""
         return dropwhile(lambda row: row[0] <= self.header.row_number, self.grid.read_rows())
+
+    @cached_property
+    def first_rows(self) -> list[Sequence[Cell]]:
+        """The cells of the rows that checks take as a sample, because reading a worksheet again is slow."""
+        return [cells for _, cells in islice(self.read_rows(), SAMPLE_ROW_COUNT)]
 
     def read_title_rows(self) -> Iterator[Row]:
         """Yield the rows above the header."""

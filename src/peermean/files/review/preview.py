@@ -295,7 +295,12 @@ class _Review:
     def _list_review_questions(self, menus: RoleMenus) -> Iterator[Question]:
         """Ask what only a member who confirms a new layout needs to check."""
         sample, saved = self._sample, self._saved
-        if saved and "confirm_layout" in self._values and set(saved.header) != set(sample.header.names):
+        if (
+            saved
+            and "confirm_layout" in self._values
+            and saved.layout_code
+            and saved.header != sample.header.names
+        ):
             change = saved.describe_change(sample.header.names)
             yield Question(f"The columns differ from those that you confirmed{change}", is_optional=True)
         topic_words, meanings = (

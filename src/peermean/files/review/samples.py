@@ -6,7 +6,6 @@ from functools import cached_property
 from itertools import islice, pairwise
 from statistics import median
 
-from peermean.files.costs.label_columns import SAMPLE_ROW_COUNT
 from peermean.files.costs.lanes import LaneMatcher
 from peermean.files.costs.load_dates import find_period_range, has_dates
 from peermean.files.options import ReadOptions
@@ -15,6 +14,7 @@ from peermean.files.readers.dates import LOAD_DATE_RANGE
 from peermean.files.readers.grids import open_grids
 from peermean.files.readers.headers import MAX_HEADER_ROW, Header, infer_header
 from peermean.files.readers.numbers import is_number, is_placeholder, remove_percent_sign
+from peermean.files.readers.tables import SAMPLE_ROW_COUNT
 from peermean.statistics.spec import SessionSpec
 
 MAX_COLUMN_COUNT = 100
