@@ -87,5 +87,5 @@ _PRIVATE_PATTERN = re.compile(
 
 
 def is_private_record(key: str) -> bool:
-    """Return whether the value can show this member's costs, so that `storage.encryption` covers it."""
+    """Return whether the value can show this member's costs, so that `membership.record_cipher` covers it."""
     return _PRIVATE_PATTERN.match(key) is not None

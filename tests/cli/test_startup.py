@@ -24,8 +24,8 @@ def test_session_commands_load_neither_numerical_code_nor_cluster_tools():
 
 
 def test_cluster_commands_load_no_simulator_fuzzer_or_checker():
-    modules = list_loaded_modules("cluster")
-    assert "peermean.cluster.processes" in modules
+    modules = list_loaded_modules("cluster", "peermean.cluster.processes")
+    assert "peermean.cli.cluster" in modules
     assert {name for name in modules if name.startswith("peermean.testing.")} == {
         "peermean.testing.cheaters",
         "peermean.testing.freight",

@@ -17,9 +17,9 @@ from peermean.light.rosters import LightRosters
 from peermean.light.store import LOCK_TIMEOUT_SECONDS, LightHost, LightStore
 from peermean.membership.identity import Identity
 from peermean.membership.key_files import adopt_next_key, load_next_identity
+from peermean.membership.record_cipher import RecordCipher
 from peermean.membership.roster import Roster
 from peermean.protocol.light.engine import LightEngine
-from peermean.storage.encryption import RecordCipher
 
 T = TypeVar("T")
 _logger = logging.getLogger(__name__)

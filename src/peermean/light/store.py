@@ -10,10 +10,10 @@ from pathlib import Path
 
 from peermean.documents import create_directory
 from peermean.errors import UnavailableError
+from peermean.membership.record_cipher import RecordCipher
 from peermean.membership.roster import Roster
 from peermean.protocol.core.host import LOCK_PREFIX
 from peermean.protocol.core.job_guard import JobGuard
-from peermean.storage.encryption import RecordCipher
 from peermean.store_keys import is_private_record
 
 STORE_FILE_NAME = "light.sqlite3"

@@ -24,9 +24,9 @@ PHASES = (
 )
 """The values of `SessionStatus.phase`, in order. A session may skip some."""
 _INPUT_STATE_HELP = (
-    "committed: other members hold the shares of this member's input, so it counts even if the node is "
-    "switched off. none: there is no input, or its withdrawal holds. pending: the latest submission or "
-    "withdrawal is not confirmed, so keep the node running."
+    "committed: other members hold the shares of this member's input, so the node can be switched off. It "
+    "counts if the session gets enough inputs. none: there is no input, or its withdrawal holds. pending: "
+    "the latest submission or withdrawal is not confirmed, so keep the node running."
 )
 _REQUEST_STATE_HELP = (
     "queued, sending: it is stored, and continues by itself. unconfirmed: the session's outcome decides "

@@ -38,10 +38,11 @@ from typing import TypeVar
 import msgspec
 
 from peermean.errors import ConflictError
+from peermean.membership.record_cipher import RecordCipher
 from peermean.storage.archive import Archive
 from peermean.storage.archive_file import ArchivedValue
+from peermean.storage.compression import TabularValue, compress_value, decompress_value
 from peermean.storage.database import DATABASE_FILE_NAME, Database
-from peermean.storage.encryption import RecordCipher
 from peermean.storage.store_format import (
     GENERATION_KEY,
     LAST_CHARACTER,
@@ -60,6 +61,7 @@ NEW_MEMBER_KEY = "node/new-member"
 """Present from the creation of a member until its first roster. It tells a new disk from a lost one."""
 _ENCRYPTION_KEY_PREFIX = "store/encryption-key/"
 """With the ID of each key that has encrypted values."""
+_NO_BASE = TabularValue(b"")
 
 RETRY_DELAY_SECONDS = 1.0
 CHECKPOINT_DELAY_SECONDS = 30.0
@@ -157,7 +159,7 @@ class Store:
 
     def load_secrets(self, secrets: Sequence[bytes]) -> None:
         """Call it before the first read of a private value. `secrets` are those of `RecordCipher`."""
-        self._cipher = RecordCipher(secrets)
+        self._cipher = RecordCipher(secrets, lambda data: decompress_value(data, _NO_BASE).data)
         used_ids = {
             key.removeprefix(_ENCRYPTION_KEY_PREFIX) for key in self.list_recent_keys(_ENCRYPTION_KEY_PREFIX)
         }
@@ -304,12 +306,14 @@ class Store:
     def _encrypt_changes(
         self, changes: Mapping[str, ArchivedValue | None]
     ) -> dict[str, ArchivedValue | None]:
-        return {
-            key: ArchivedValue(self._cipher.encrypt_value(key, item.value, item.tables), session=item.session)
-            if item and item.value and self._cipher.encrypts_record(key)
-            else item
-            for key, item in changes.items()
-        }
+        """Compress each private value first, because the archive cannot do so afterwards."""
+        encrypted_changes = dict(changes)
+        for key, item in changes.items():
+            if item and item.value and self._cipher.encrypts_record(key):
+                compressed = compress_value(TabularValue(item.value, item.tables), _NO_BASE)
+                value = self._cipher.encrypt_value(key, compressed, is_compressed=True)
+                encrypted_changes[key] = ArchivedValue(value, session=item.session)
+        return encrypted_changes
 
     async def repair_archive(self, verifies_files: bool) -> None:
         """Diagnose the failed reads, and rebuild damaged files. Lost values are reported as by `read`."""

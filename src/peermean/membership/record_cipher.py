@@ -5,7 +5,7 @@ record's key. Values without the marker are plain, so a store can have both kind
 """
 
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from nacl.bindings import (
     crypto_aead_xchacha20poly1305_ietf_decrypt,
@@ -15,7 +15,6 @@ from nacl.bindings import (
 from nacl.exceptions import CryptoError
 
 from peermean.crypto.hashing import compute_digest
-from peermean.storage.compression import Table, TabularValue, compress_value, decompress_value
 from peermean.store_keys import is_private_record
 
 _MARKER = b"\xc1encrypted"
@@ -24,13 +23,16 @@ _PLAIN, _COMPRESSED = b"p", b"c"
 _KEY_ID_SIZE = 4
 _HEADER_SIZE = len(_MARKER) + _KEY_ID_SIZE + len(_PLAIN)
 _NONCE_END = _HEADER_SIZE + crypto_aead_xchacha20poly1305_ietf_NPUBBYTES
-_NO_BASE = TabularValue(b"")
 
 
 class RecordCipher:
-    """It decrypts with any of `secrets`, and encrypts with the first once `is_enabled` is set."""
+    """It decrypts with any of `secrets`, and encrypts with the first once `is_enabled` is set.
 
-    def __init__(self, secrets: Sequence[bytes] = ()) -> None:
+    `decompress` restores a value that was encrypted with `is_compressed`.
+    """
+
+    def __init__(self, secrets: Sequence[bytes] = (), decompress: Callable[[bytes], bytes] = bytes) -> None:
+        self._decompress = decompress
         self.is_enabled = False
         """Release 0.6.0 cannot read an encrypted value, so this awaits a roster that it refuses too."""
         self._secrets = {compute_digest("store key ID", secret)[:_KEY_ID_SIZE]: secret for secret in secrets}
@@ -39,14 +41,11 @@ class RecordCipher:
     def encrypts_record(self, key: str) -> bool:
         return self.is_enabled and is_private_record(key)
 
-    def encrypt_value(self, key: str, value: bytes, tables: tuple[Table, ...] | None = None) -> bytes:
-        """With `tables`, compress `value` first, because the archive cannot do so afterwards."""
+    def encrypt_value(self, key: str, value: bytes, is_compressed: bool = False) -> bytes:
         if not value or not self.encrypts_record(key) or value.startswith(_MARKER):
             return value
-        if tables is not None:
-            value = compress_value(TabularValue(value, tables), _NO_BASE)
         key_id, nonce = self.key_ids[0], os.urandom(_NONCE_END - _HEADER_SIZE)
-        header = _MARKER + key_id + (_PLAIN if tables is None else _COMPRESSED)
+        header = _MARKER + key_id + (_COMPRESSED if is_compressed else _PLAIN)
         context, secret = header + key.encode(), self._secrets[key_id]
         return (
             header + nonce + crypto_aead_xchacha20poly1305_ietf_encrypt(bytes(value), context, nonce, secret)
@@ -65,4 +64,4 @@ class RecordCipher:
             )
         except CryptoError:
             return None
-        return decompress_value(value, _NO_BASE).data if header.endswith(_COMPRESSED) else value
+        return self._decompress(value) if header.endswith(_COMPRESSED) else value
