@@ -85,7 +85,7 @@ def print_times(label: str, http: httpx.Client, session_id: str) -> None:
     for path in list_paths(session_id):
         samples = [1000 * time_request(http, path) for _ in range(20)]
         print(
-            f"  {samples[0]:6.0f} {median(samples):6.0f} {max(samples):6.0f}  {path.replace(session_id, 'ID')}"
+            f"{samples[0]:6.0f} {median(samples):6.0f} {max(samples):6.0f}  {path.replace(session_id, 'ID')}"
         )
 
 
@@ -98,7 +98,7 @@ def measure_app(cluster: Cluster, market: Market, period_count: int) -> None:
             )
             market, busy_samples = market.advance_period(), busy_samples + samples
         print(
-            f"the list during a submission: median {median(busy_samples):.3f} s, max {max(busy_samples):.3f} s"
+            f"the list while submitting: median {median(busy_samples):.3f} s, max {max(busy_samples):.3f} s"
         )
         print_times("running app", http, session_id)
         time.sleep(IDLE_SECONDS / 2)
