@@ -105,9 +105,7 @@ def measure_app(cluster: Cluster, market: Market, period_count: int) -> None:
         processor_seconds = -sum(process.cpu_times()[:2])
         time.sleep(IDLE_SECONDS)
         processor_seconds += sum(process.cpu_times()[:2])
-        print(
-            f"idle: {processor_seconds / IDLE_SECONDS:.2%} of a core, {process.memory_info().rss / 1e6:.0f} MB"
-        )
+        print(f"idle: {processor_seconds / IDLE_SECONDS:.2%} CPU, {process.memory_info().rss / 1e6:.0f} MB")
         print(f"the first list after that: {time_request(http, '/v1/sessions?limit=50'):.3f} s")
     start_seconds = time.monotonic()
     with run_app(config_file) as (http, _):

@@ -3,10 +3,16 @@
 import json
 import shutil
 import signal
+import time
 from datetime import UTC, datetime
 
+import psutil
+
+from peermean.alliance.diagnosis import diagnose_member
+from peermean.app.sessions import EXTRA_LISTED_COUNT
 from peermean.cli.common import ExitCode
 from peermean.client import Client
+from peermean.light.gateways import REPLY_TIMEOUT_SECONDS
 from tests.app.support import run_app
 from tests.cli.support import run_command
 from tests.light.test_light_commands import approve_changes, approve_proposal, close_session, open_session
@@ -109,8 +115,39 @@ def test_app_serves_its_last_listing_without_a_network_and_recovers(cluster, con
         assert "gateways" in app.get_document("/v1/node")["warnings"][0]
         assert app.get_document(f"/v1/sessions/{done_id}/comparison")["lanes"][0]["own_cost"] == 650
         app.wait_for_session(open_id, status="open")
+        assert "too-few-gateways" in [item.code for item in diagnose_member(config_file, 1)]
     wait_until(lambda: app.get_document("/v1/node")["ready"])
     app.submit_file(open_id, create_file(760))
+
+
+def test_app_catches_up_after_a_sleep_that_outlasts_its_links(cluster, app):
+    first_id = open_session(cluster, "before sleep")
+    app.submit_file(first_id, create_file(870))
+    app.process.send_signal(signal.SIGSTOP)
+    close_session(cluster, first_id)
+    approve_changes(cluster, "--policy", "max_volume=4321")
+    later_ids = [
+        open_session(cluster, f"during sleep {index}", slice(0)) for index in range(EXTRA_LISTED_COUNT + 2)
+    ]
+    time.sleep(REPLY_TIMEOUT_SECONDS)
+    app.process.send_signal(signal.SIGCONT)
+    app.submit_file(later_ids[0], create_file(980))
+    app.wait_for_session(first_id, is_counted=True)
+    for session_id in later_ids:
+        app.wait_for_session(session_id, status="open")
+
+
+def test_app_resumes_from_its_last_commit_after_a_full_disk(cluster, app):
+    session_id, process = open_session(cluster, "full disk"), psutil.Process(app.process.pid)
+    app.submit_file(session_id, create_file(111))
+    limits = process.rlimit(psutil.RLIMIT_FSIZE)
+    process.rlimit(psutil.RLIMIT_FSIZE, (0, limits[1]))
+    assert app.http.put(f"/v1/sessions/{session_id}/input", content=create_file(222)).status_code == 503
+    assert "files" in app.wait_for_state("starting")["detail"]
+    process.rlimit(psutil.RLIMIT_FSIZE, limits)
+    app.wait_for_state("running")
+    assert app.get_document(f"/v1/sessions/{session_id}/input")["lanes"][0]["cost"] == 111
+    app.submit_file(session_id, create_file(333))
 
 
 def test_app_follows_the_roster_and_a_rotated_key(cluster, tmp_path):
@@ -136,6 +173,7 @@ def test_restored_directory_shows_what_the_holders_have(cluster, tmp_path):
     with run_app(tmp_path / "copy" / "peermean.toml") as app:
         assert app.get_document(f"/v1/sessions/{session_id}")["input_state"] != "committed"
         app.wait_for_session(session_id, input_state="none", has_input=False)
+        assert "another copy" in app.get_document("/v1/node")["warnings"][0]
 
 
 def test_configuration_of_a_node_is_refused(cluster):

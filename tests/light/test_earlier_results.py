@@ -8,21 +8,27 @@ from pathlib import Path
 import pytest
 
 from peermean.alliance.diagnosis import diagnose_member
+from peermean.alliance.member_directory import create_light_member
 from peermean.api.documents import SessionListQuery
 from peermean.cli.common import ExitCode
 from peermean.client import Client
 from peermean.errors import ConflictError, NotFoundError
+from peermean.membership.identity import Identity
+from tests.alliance.support import run_alliance
+from tests.alliance.test_live_changes import kill_nodes
 from tests.app.support import WITHOUT_UNIX_MODULES
 from tests.cli.support import run_command
 from tests.light.test_light_commands import (  # noqa: F401
     approve_changes,
     close_session,
     cluster,
+    install_latest_roster,
     join_light_member,
     open_session,
     run_without_unix_modules,
 )
 from tests.node.pauses import pause_nodes
+from tests.node.support import wait_until
 
 # ruff: noqa: F811
 
@@ -75,3 +81,15 @@ def test_doctor_reports_the_gateways_and_the_roster(cluster, tmp_path):
     assert [item.code for item in findings if item.severity == "error"] == ["too-few-gateways"]
     run_command("init", "waiting", "--light", "--directory", tmp_path)
     assert diagnose_member(tmp_path / "peermean.toml", 1)[-1].code == "missing-roster"
+
+
+def test_member_that_has_become_light_reads_its_own_results_whatever_the_policy(tmp_path):
+    with run_alliance(tmp_path / "cluster") as alliance:
+        alliance.submit_costs(session_id := alliance.announce_session("van"))
+        close_session(alliance.cluster, session_id)
+        record = create_light_member(tmp_path / "light", Identity.generate(alliance.nodes[9].name))
+        kill_nodes(alliance.nodes[9:])
+        alliance.install_version(alliance.assemble_amendment(updated=[record]), alliance.nodes[:9])
+        with Client.from_config(install_latest_roster(alliance.cluster, tmp_path / "light")) as client:
+            wait_until(lambda: client.fetch_earlier_results().sessions)
+            assert record.name in client.get_result(session_id).counted

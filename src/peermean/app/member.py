@@ -11,15 +11,18 @@ from typing import Any, NoReturn, TypeVar
 from msgspec.structs import replace
 
 from peermean.api.config import NodeConfig
-from peermean.api.documents import NodeInfo, NodeQuery
+from peermean.api.documents import Health, NodeInfo, NodeQuery
 from peermean.app.sessions import CachedSessions
 from peermean.errors import PeermeanError, UnavailableError
 from peermean.light.handlers import LightHandlers
 from peermean.light.process import LightProcess
+from peermean.light.state_copies import OLD_COPY_WARNING
+from peermean.membership.protocol_reports import UpgradeNotice
 from peermean.owner.automation.actions import ActionRunner
 from peermean.owner.automation.standing import MissingExportError, StandingSubmitter, get_action_name
 from peermean.owner.private_text import render_message
 from peermean.owner.requests import Request
+from peermean.protocol.status import FINAL_STATUSES
 from peermean.session_rows import SessionFilter
 
 ACTIVE_REFRESH_SECONDS = 1.5
@@ -57,6 +60,16 @@ class RunningMember(LightHandlers):
     @property
     def is_ready(self) -> bool:
         return self._sessions.error is None
+
+    @property
+    def upgrade_notice(self) -> UpgradeNotice | None:
+        return self._process.rosters.find_upgrade_notice()
+
+    @property
+    def health(self) -> Health:
+        if (notice := self.upgrade_notice) and notice.is_excluded:
+            return Health("outdated")
+        return Health("ready" if self.is_ready else "starting")
 
     @property
     def alliance(self) -> str:
@@ -97,6 +110,7 @@ class RunningMember(LightHandlers):
         warnings += dict.fromkeys(
             render_message(text, shows_own_costs) for text in self._actions.errors.values()
         )
+        warnings += [OLD_COPY_WARNING.removeprefix("warning: ")] * self._sessions.has_noticed_copy
         sessions = self._sessions.list_unfinished_sessions()
         pending_ids = [info.id for info in sessions if info.input_state == "pending"]
         pending_ids += (
@@ -114,16 +128,26 @@ class RunningMember(LightHandlers):
         self._request_count += 1
         self._request_event.set()
         try:
-            if request.headers.get("Cache-Control") == "no-cache":
+            if self._needs_refresh(operation, request):
                 await self._sessions.refresh_listing()
                 if operation != "get_node":
                     self._sessions.check_refreshed()
-            elif not was_in_use:
+            elif (
+                not was_in_use
+                and time.monotonic() - self._sessions.refreshed_at_seconds > ACTIVE_REFRESH_SECONDS
+            ):
                 await self._sessions.wait_for_refresh(STALE_READ_SECONDS)
             return await super().handle_request(operation, request)
         finally:
             self._request_count -= 1
             self._requested_at_seconds = time.monotonic()
+
+    def _needs_refresh(self, operation: str, request: Request) -> bool:
+        """A change of an input needs the newest roster version, and so may a session that is not listed."""
+        if request.headers.get("Cache-Control") == "no-cache" and operation != "get_prices":  # It is polled.
+            return True
+        is_unknown = bool(request.session_id) and not self._sessions.has_session(request.session_id)
+        return is_unknown or operation in ("submit_input", "withdraw_input")
 
     async def _run_guarded(self, operation: Coroutine[Any, Any, T]) -> T:
         """Commit after `operation`. An unexpected error after a part of its writes ends the run."""
@@ -139,7 +163,9 @@ class RunningMember(LightHandlers):
         except (PeermeanError, OSError):
             raise
         except Exception as error:
-            if not self._process.failure.done() and self._process.store.has_uncommitted_writes:
+            # After its own error, SQLite may have undone writes that the engines still have in memory.
+            has_writes = isinstance(error, sqlite3.Error) or self._process.store.has_uncommitted_writes
+            if has_writes and not self._process.failure.done():
                 self._process.failure.set_exception(error)
             if isinstance(error, sqlite3.Error):
                 raise UnavailableError(f"cannot use this member's state: {error}") from error
@@ -185,11 +211,11 @@ class RunningMember(LightHandlers):
         self._actions.errors = self._standing.list_notices() | self._actions.errors
 
     async def _preload_results(self) -> None:
-        """Fetch and verify the newest results after a start, so that no page waits for that."""
-        while not self.is_ready:
-            await self._sessions.wait_for_refresh(None)
-        for row in reversed(self._sessions.find_rows(SessionFilter(PRELOADED_RESULT_COUNT))):
-            if row.status == "done":
-                with suppress(PeermeanError):
-                    await self._run_guarded(self._sessions.load_session(row.id.hex()))
-                await asyncio.sleep(0)
+        """Fetch and verify the newest outcomes, so that no page waits for that. Repeat it after a failure."""
+        while True:
+            for row in reversed(self._sessions.find_rows(SessionFilter(PRELOADED_RESULT_COUNT))):
+                if self.is_ready and row.status in FINAL_STATUSES:
+                    with suppress(PeermeanError):
+                        await self._run_guarded(self._sessions.load_session(row.id.hex()))
+                    await asyncio.sleep(0)
+            await asyncio.sleep(IDLE_REFRESH_SECONDS)

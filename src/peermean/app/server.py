@@ -16,6 +16,7 @@ import logging
 import signal
 import socket
 import sqlite3
+import time
 from contextlib import closing, suppress
 from functools import partial
 from http import HTTPStatus
@@ -27,7 +28,8 @@ from aiohttp.typedefs import Handler
 
 from peermean.api.app import AppInfo, InvitationRequest
 from peermean.api.config import DEFAULT_MAX_UPLOAD_BYTES, NodeConfig, load_config
-from peermean.api.documents import NodeInfo
+from peermean.api.documents import Health, NodeInfo
+from peermean.api.monitoring import OUTDATED_HEADER
 from peermean.api.tokens import CONFIGURED_TOKEN, TokenInfo
 from peermean.app.member import RunningMember
 from peermean.app.setup import Setup
@@ -56,6 +58,8 @@ APP_ENDPOINTS = (
     Endpoint("POST", "/v1/app/quit", "quit_app", "End the app's process.", (dict,)),
 )
 RESTART_DELAY_SECONDS = 1.0
+MAX_RESTART_DELAY_SECONDS = 16.0
+"""The delay doubles up to this while each run is shorter than it."""
 START_TIMEOUT_SECONDS = 30.0
 """A request waits this long for a member that is starting."""
 SHUTDOWN_TIMEOUT_SECONDS = 1.0
@@ -96,10 +100,11 @@ class AppServer:
             await asyncio.wait(tasks)
 
     async def get_health(self, request: ServerRequest) -> object:
-        if self._member and self._member.is_ready:
-            return {"status": "ready"}
-        response = Response.from_result({"status": "starting", "error": "the app is not ready: starting"})
-        return response._replace(status=HTTPStatus.SERVICE_UNAVAILABLE)
+        health = self._member.health if self._member else Health("starting")
+        if health.status == "ready":
+            return health
+        document = {"status": health.status, "error": f"the app is not ready: {health.status}"}
+        return Response.from_result(document)._replace(status=HTTPStatus.SERVICE_UNAVAILABLE)
 
     async def get_openapi(self, request: ServerRequest) -> object:
         return build_openapi_document(SOFTWARE_VERSION, APP_ENDPOINTS)
@@ -128,7 +133,12 @@ class AppServer:
         application = create_api_application(middlewares, max_upload_bytes)
         add_routes(application, (*ENDPOINTS, *APP_ENDPOINTS), self._get_handler)
         mount_dashboard(application)
+        application.on_response_prepare.append(self._add_upgrade_notice)
         return application
+
+    async def _add_upgrade_notice(self, request: web.Request, response: web.StreamResponse) -> None:
+        if self._member and (notice := self._member.upgrade_notice):
+            response.headers[OUTDATED_HEADER] = notice.message
 
     def _get_handler(self, operation: str) -> ServerHandler:
         return getattr(self, operation, partial(self._forward_request, operation))
@@ -166,17 +176,20 @@ class AppServer:
         record = directory.identity.describe_light_member()
         self._setup, self._config = None, directory.config
         self._info = AppInfo("starting", record.name, record.compute_fingerprint())
+        delay_seconds = RESTART_DELAY_SECONDS
         while True:
+            start_seconds = time.monotonic()
             try:
                 await self._run_member(directory.config)
-            except (PeermeanError, sqlite3.Error) as error:
-                detail = f"cannot use the state in {directory.config.state_directory}: {error}"
             except Exception as error:
-                logger.error("the member has failed; restarting", exc_info=_find_cause(error))
-                detail = "internal error; see the app's output"
-            self._info = msgspec.structs.replace(self._info, state="starting", detail=detail)
+                self._info = msgspec.structs.replace(
+                    self._info, state="starting", detail=_describe_failure(error)
+                )
             self._start_event.set()
-            await asyncio.sleep(RESTART_DELAY_SECONDS)
+            if time.monotonic() - start_seconds > MAX_RESTART_DELAY_SECONDS:
+                delay_seconds = RESTART_DELAY_SECONDS
+            await asyncio.sleep(delay_seconds)
+            delay_seconds = min(2 * delay_seconds, MAX_RESTART_DELAY_SECONDS)
 
     async def _run_member(self, config: NodeConfig) -> None:
         self._start_event.clear()
@@ -207,5 +220,10 @@ async def _open_store(directory: Path) -> LightStore:
         await asyncio.sleep(RESTART_DELAY_SECONDS)
 
 
-def _find_cause(error: Exception) -> Exception:
-    return error.exceptions[0] if isinstance(error, ExceptionGroup) else error
+def _describe_failure(error: Exception) -> str:
+    """Log an unexpected error, whose message could quote a cost."""
+    cause = error.exceptions[0] if isinstance(error, ExceptionGroup) else error
+    if isinstance(cause, PeermeanError | sqlite3.Error | OSError):
+        return f"cannot use this member's files: {cause}"
+    logger.error("the member has failed; restarting", exc_info=cause)
+    return "internal error; see the app's output"

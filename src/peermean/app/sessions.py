@@ -16,9 +16,11 @@ from peermean.api.documents import SessionInfo, SessionList, SessionListQuery
 from peermean.errors import PeermeanError, UnavailableError
 from peermean.light.automatic_inputs import AutomaticLightSessions
 from peermean.light.process import LightProcess
+from peermean.light.session_queries import MAX_FETCH_COUNT
+from peermean.light.state_copies import check_state_copies
 from peermean.light.store import COMPLETE_KEY
 from peermean.owner.sessions import MemberSessions
-from peermean.protocol.status import InputStatus
+from peermean.protocol.status import FINAL_STATUSES, InputStatus
 from peermean.session_rows import SessionFilter
 
 EXTRA_LISTED_COUNT = 8
@@ -35,12 +37,13 @@ class CachedSessions(AutomaticLightSessions):
         self.refreshed_at_seconds = -math.inf
         """The monotonic time at which that began."""
         self.status_listeners: list[Callable[[str], None]] = []
+        self.has_noticed_copy = False
         self._has_listing = False
         self._refresh_lock = asyncio.Lock()
         self._refresh_event = asyncio.Event()
         self._checked_at_seconds = -math.inf
         self._statuses: dict[str, str] = {}
-        """Those that `status_listeners` know."""
+        """Those that `status_listeners` know. It is empty while the announcement is missing."""
         self._input_states: dict[str, InputStatus] = {}
         """What an engine has last known of each input. A new engine knows only what the store has."""
 
@@ -83,6 +86,9 @@ class CachedSessions(AutomaticLightSessions):
             }
             self._process.discard_idle_engines()
 
+    def has_session(self, session_id: str) -> bool:
+        return session_id in self._listed
+
     def get_session(self, session_id: str) -> SessionInfo:
         info = super().get_session(session_id)
         if info.is_final or session_id not in self._session_rosters or _is_queued(info):
@@ -115,12 +121,19 @@ class CachedSessions(AutomaticLightSessions):
         deadline_seconds = time.monotonic() + timeout_seconds
         if session_id not in self._listed:
             await self._find_session(session_id)
+        elif self.error is None and session_id not in self._session_rosters:
+            with suppress(UnavailableError):  # The listed state lacks only this member's own part.
+                await self.load_session(session_id)
         while not (info := self.get_session(session_id)).is_final and time.monotonic() < deadline_seconds:
             await self.wait_for_refresh(deadline_seconds - time.monotonic())
         return info
 
     async def request_endorsement(self, session_id: str) -> None:
         """Do nothing: the refresh checks for copies, and so does each request before it is stored."""
+
+    async def _check_state_copies(self) -> None:
+        if await check_state_copies(self._store, self._gateways, self._rosters):
+            self.has_noticed_copy = True
 
     async def _load_rows(self, query: SessionListQuery) -> None:
         """Do nothing: the listing has them."""
@@ -151,18 +164,19 @@ class CachedSessions(AutomaticLightSessions):
 
     async def _update_sessions(self, sessions: list[SessionInfo]) -> None:
         """A session appears in its new state only with this member's own part in it."""
-        changed = [info for info in sessions if not self._is_settled(info.id)]
-        self._add_listed_sessions(await self._load_own_states([info for info in changed if info.is_final]))
-        for info in changed:
-            if not info.is_final:
-                try:
+        changed = [info for info in reversed(sessions) if self._statuses.get(info.id) not in FINAL_STATUSES]
+        for index, info in enumerate(changed):
+            try:
+                if not info.is_final:
                     await self._load_session(info)
-                except UnavailableError:  # One announcement must not hide the other sessions.
+                elif index < MAX_FETCH_COUNT or self._store.read(COMPLETE_KEY):
+                    self._add_listed_sessions(await self._load_own_states([info]))
+                else:
                     self._add_listed_sessions([info])
+            except UnavailableError:  # A missing announcement or outcome must not hide the other sessions.
+                has_input = info.id in self._session_rosters and self._find_record(info.id)[1].has_input
+                self._listed[info.id] = replace(info, has_input=has_input)
         self._has_listing = True
-
-    def _is_settled(self, session_id: str) -> bool:
-        return self._statuses.get(session_id) in ("done", "refused")
 
     async def _update_input_states(self, checks_all: bool) -> None:
         """Ask the holders about the inputs of which the store is not sure."""
@@ -174,7 +188,13 @@ class CachedSessions(AutomaticLightSessions):
             }
 
     def _report_changes(self) -> None:
-        statuses, self._statuses = self._statuses, {key: info.status for key, info in self._listed.items()}
+        statuses, self._statuses = (
+            self._statuses,
+            {
+                key: info.status if info.is_final or key in self._session_rosters else ""
+                for key, info in self._listed.items()
+            },
+        )
         for session_id in statuses.keys() | self._statuses.keys():
             if statuses.get(session_id) != self._statuses.get(session_id):
                 for listener in self.status_listeners:

@@ -64,6 +64,7 @@ class LightTransport(httpx.BaseTransport, httpx.AsyncBaseTransport):
         self.request_statuses: list[RequestStatus] = []
         """Of the queued requests, while an operation runs. Any thread may read it."""
         self._has_queued_requests = False
+        self._prices_due_seconds = 0.0
 
     @property
     def has_running_app(self) -> bool:
@@ -80,6 +81,9 @@ class LightTransport(httpx.BaseTransport, httpx.AsyncBaseTransport):
         if endpoint.operation == "get_session" and (wait_seconds := float(request.url.params.get("wait", 0))):
             result: object = self._wait_for_session(run_request, session_id, time.monotonic() + wait_seconds)
         else:
+            if endpoint.operation == "get_prices":
+                time.sleep(max(self._prices_due_seconds - time.monotonic(), 0))
+                self._prices_due_seconds = time.monotonic() + POLL_INTERVAL_SECONDS
             self._last_poll = None
             result = run_request()
         response = Response.from_result(result)

@@ -30,8 +30,11 @@ _GATEWAYS_KEY = "light/gateways"
 _logger = logging.getLogger(__name__)
 
 
-async def check_state_copies(store: LightStore, gateways: Gateways, rosters: LightRosters) -> None:
-    """Mark `store` as incomplete if a node has a foreign token, or too few of the earlier gateways answer."""
+async def check_state_copies(store: LightStore, gateways: Gateways, rosters: LightRosters) -> bool:
+    """Mark `store` as incomplete if a node has a foreign token, or too few of the earlier gateways answer.
+
+    Return whether an honest node has one.
+    """
     groups = await _poll_tokens(store, gateways, rosters, None)
     token = _read_token(store)  # A concurrent request may have left a later one during the poll.
     foreign_count = max(sum(_is_foreign(token, item) for item in replies) for replies in groups)
@@ -42,6 +45,7 @@ async def check_state_copies(store: LightStore, gateways: Gateways, rosters: Lig
         await record_request(store, gateways, rosters)
     if foreign_count > FAULT_BOUND:
         _logger.warning(OLD_COPY_WARNING)
+    return foreign_count > FAULT_BOUND
 
 
 async def record_request(store: LightStore, gateways: Gateways, rosters: LightRosters) -> None:
