@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import math
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from functools import partial
@@ -51,6 +52,7 @@ from peermean.statistics.submission import Submission
 
 MAX_CONCURRENT_QUERY_COUNT = 3
 """A gateway drops a member's further queries while it has four."""
+MAX_RESUME_INTERVAL_SECONDS = 60.0
 _POLL_SECONDS = 0.2
 _POLL_SHARE = 0.1
 """Of the time that a call has waited."""
@@ -69,6 +71,8 @@ class LightSessions(LightSessionQueries):
         """Each gets the session's ID, and False for a withdrawal. Its writes commit with the request."""
         self.commit_listeners: list[Callable[[str], None]] = [self._requests.record_commit]
         """Each gets the ID of a session whose manual request has committed."""
+        self._resumed_since_seconds, self._resumes_at_seconds = math.inf, -math.inf
+        """Monotonic. Each new request resets them."""
         self._query_slots = asyncio.Semaphore(MAX_CONCURRENT_QUERY_COUNT)
 
     @property
@@ -137,7 +141,18 @@ class LightSessions(LightSessionQueries):
         return {upload.session_id: results[upload.session_id] for upload in uploads}
 
     async def resume_requests(self) -> None:
-        """Drive the stored requests, until each has ended or is blocked."""
+        """Drive the stored requests, until each has ended or is blocked.
+
+        They can stay blocked for days, so repeated calls ask the gateways at growing intervals.
+        """
+        now_seconds = time.monotonic()
+        if now_seconds < self._resumes_at_seconds:
+            return
+        self._resumed_since_seconds = min(self._resumed_since_seconds, now_seconds)
+        interval_seconds = min(
+            _POLL_SHARE * (now_seconds - self._resumed_since_seconds), MAX_RESUME_INTERVAL_SECONDS
+        )
+        self._resumes_at_seconds = now_seconds + interval_seconds
         await self._check_state_copies()
         sessions, session_ids = [], self._list_queued_sessions()
         for key, found in zip(
@@ -149,7 +164,9 @@ class LightSessions(LightSessionQueries):
                 sessions.append(found)
                 self._follow_commits(found.engine)
                 found.engine.resume_requests()
-                if found.info.status == "running":  # Its holders would refuse its whole batch.
+                if found.info.status == "running" and not _is_admitted(
+                    found
+                ):  # It would end its whole batch.
                     found.engine.inputs.abandon_request(found.record.session_id, WriteResult.CLOSED)
         sessions = [item for item in sessions if not item.engine.inputs.is_settled(item.record.session_id)]
         await self._open_sessions(sessions)
@@ -305,6 +322,7 @@ class LightSessions(LightSessionQueries):
                 "input there can no longer change"
             )
         self._follow_commits(session.engine)
+        self._resumed_since_seconds, self._resumes_at_seconds = math.inf, -math.inf
         return session
 
     async def _fetch_admission(self, session: LightSession) -> AdmissionProof | None:
