@@ -14,7 +14,6 @@ from peermean.testing.simulator import create_members
 from peermean.testing.summation_network import SummationNetwork
 from tests.open_bugs.support import parametrize_trigger, require_condition
 from tests.protocol.summation import cheaters
-from tests.protocol.test_announcement_throttle import count_accepted, create_throttle_after_overload
 
 HONEST_ORGANIZER = 1
 
@@ -84,10 +83,3 @@ def test_replica_uploads_one_value_to_one_peer_only_a_few_times(request_count):
         network.run_on_member(member, lambda _: publisher.add_subscriber(peer, TOTALS_KEY, True))
     require_condition(uploads, "the member serves no totals")
     assert len(uploads) <= 5
-
-
-@parametrize_trigger("pause_seconds", 31, 1, "a faster recovery overshoots if the overload was real")
-def test_throttle_ends_within_a_minute_after_the_overload(pause_seconds):
-    throttle = create_throttle_after_overload()
-    count_accepted(throttle, pause_seconds, 60)
-    assert count_accepted(throttle, pause_seconds + 60, 10) == 100

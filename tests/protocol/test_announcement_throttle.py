@@ -9,7 +9,7 @@ from peermean.errors import UnavailableError
 from peermean.protocol.chain.admitted_sessions import MAX_OVERDUE_COUNT, OVERDUE_SECONDS
 from peermean.protocol.chain.announcement_throttle import (
     HISTORY_SECONDS,
-    MAX_INTERVAL_SECONDS,
+    WINDOW_SESSION_COUNT,
     AnnouncementThrottle,
 )
 from peermean.protocol.chain.inputs import InputQueue
@@ -20,21 +20,21 @@ from peermean.testing.freight import generate_market
 from tests.node.test_pass_order import PASS_SPEC
 
 
-def count_accepted(throttle, start_seconds, duration_seconds):
+def count_accepted(throttle, start_seconds, duration_seconds, waiting_count=WINDOW_SESSION_COUNT):
     """Offer 10 announcements a second without an overload."""
     accepted_count = 0
     for step in range(10 * duration_seconds):
         with suppress(UnavailableError):
-            throttle.admit_announcement(start_seconds + step / 10, is_overloaded=False)
+            throttle.admit_announcement(start_seconds + step / 10, False, waiting_count)
             accepted_count += 1
     return accepted_count
 
 
 def create_throttle_after_overload():
     throttle = AnnouncementThrottle()
-    throttle.admit_announcement(0, is_overloaded=False)
+    throttle.admit_announcement(0, is_overloaded=False, waiting_count=0)
     with pytest.raises(UnavailableError, match="overloaded"):
-        throttle.admit_announcement(0, is_overloaded=True)
+        throttle.admit_announcement(0, is_overloaded=True, waiting_count=0)
     return throttle
 
 
@@ -42,18 +42,38 @@ def test_burst_without_an_overload_is_not_slowed():
     assert count_accepted(AnnouncementThrottle(), 0, 30) == 300
 
 
-def test_refused_announcements_follow_at_a_growing_rate():
+def test_refused_announcements_follow_only_while_few_sessions_wait():
     throttle = create_throttle_after_overload()
-    counts = [count_accepted(throttle, 1 + 60 * minute, 60) for minute in range(3)]
-    assert 15 <= counts[0] < counts[1] < counts[2] < 600
+    assert count_accepted(throttle, 1, 20) == 0
+    assert count_accepted(throttle, 21, 10, waiting_count=WINDOW_SESSION_COUNT - 1) == 100
+
+
+def test_throttled_organizer_announces_as_fast_as_its_sessions_get_their_lane_masks(monkeypatch):
+    network = CheckedNetwork(9, seed=1)
+    network.announce_session(topic="first")
+    network.simulation.run_for(2)
+    with monkeypatch.context() as patch:
+        patch.setattr(InputQueue, "is_overloaded", True)
+        with pytest.raises(UnavailableError, match="overloaded"):
+            network.announce_session(topic="second")
+    for round_number in range(3):
+        stop_dropping = network.simulation.drop_frames(lambda source, destination, data: len(data) > 2000)
+        for number in range(WINDOW_SESSION_COUNT):
+            network.announce_session(topic=f"{round_number}-{number}")
+        with pytest.raises(UnavailableError, match="overloaded"):
+            network.announce_session(topic="early")
+        stop_dropping()
+        network.simulation.run_for(5)
 
 
 def test_endless_overload_starves_no_organizer():
     throttle = create_throttle_after_overload()
     for number in range(1, 5):
-        throttle.admit_announcement(number * (HISTORY_SECONDS + 1), is_overloaded=True)
+        throttle.admit_announcement(number * (HISTORY_SECONDS + 1), is_overloaded=True, waiting_count=0)
         with pytest.raises(UnavailableError):
-            throttle.admit_announcement(number * (HISTORY_SECONDS + 1) + 1, is_overloaded=True)
+            throttle.admit_announcement(
+                number * (HISTORY_SECONDS + 1) + 1, is_overloaded=True, waiting_count=0
+            )
 
 
 @pytest.mark.parametrize(
@@ -88,7 +108,6 @@ def test_refused_announcement_stores_nothing_and_repeats_are_idempotent(monkeypa
             announce_period("second")
         assert announce_period("first") == first_id
     assert len(network.get_engine(0).owner.list_sessions()) == 1
-    network.simulation.run_for(MAX_INTERVAL_SECONDS)
     second_id = announce_period("second")
     assert announce_period("second") == second_id
     assert len(network.get_engine(0).owner.list_sessions()) == 2

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from peermean.protocol.chain.announcement_throttle import AnnouncementThrottle
+from peermean.protocol.chain.announcement_throttle import HISTORY_SECONDS, AnnouncementThrottle
 from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.parts import PartLoader
 from peermean.protocol.chain.pipeline import Pipeline, SessionManifest
@@ -253,9 +253,8 @@ class AdmittedSessions:
             if (record := self._registry.unfinished.get(session_id))
             and record.organizer == self._services.own_index
         )
-        self._throttle.admit_announcement(
-            now_seconds, has_entry_overload or overdue_count > MAX_OVERDUE_COUNT
-        )
+        is_overloaded = has_entry_overload or overdue_count > MAX_OVERDUE_COUNT
+        self._throttle.admit_announcement(now_seconds, is_overloaded, self._count_waiting_sessions())
 
     def mark_summed(self, session_id: bytes) -> None:
         self._apply_event(session_id, SessionEvent.TOTALS_COMPLETED)
@@ -320,6 +319,16 @@ class AdmittedSessions:
         load.open_session(session_id, age_seconds, (spec.closes_at or math.inf) - announced_at)
         state.session, state.terms = session, terms
         self._apply_event(session_id, SessionEvent.SOURCES_FETCHED)
+
+    def _count_waiting_sessions(self) -> int:
+        """Count the own recent sessions that lack their admission, lane masks or this member's entry."""
+        entry, limit_seconds = self._pipeline.entry, self._host.get_unix_seconds() - HISTORY_SECONDS
+        incomplete_ids = entry.lane_masks.find_incomplete_sessions()
+        return sum(
+            key in incomplete_ids or entry.submitter.has_call(key) or self.find_session(key) is None
+            for key, record in self._registry.unfinished.items()
+            if record.organizer == self._services.own_index and record.announced_at > limit_seconds
+        )
 
     def _compute_backlog_wait_seconds(self, session_id: bytes) -> float:
         """Unless an entry has ended since the close, the backlog may be due to an outage."""
