@@ -2,7 +2,7 @@
 
 import pytest
 
-from peermean.protocol.entry import frames, issuer_turns
+from peermean.protocol.entry import frames, input_dealing, issuer_turns
 from peermean.protocol.register.attempts import WriteResult
 from peermean.testing.entry_network import EntryNetwork
 from tests.protocol.entry.support import OWNER, alter_type, drop_type, list_issuers, record_type
@@ -19,6 +19,8 @@ def network(monkeypatch):
     (network.session_id,) = open_sessions(network, 1)
     length = network.get_component(ISSUER).context.get_aligned_length(network.session_id)
     monkeypatch.setattr(issuer_turns, "WINDOW_LENGTH", 2 * length)
+    # Without light members, owners expect no queue.
+    monkeypatch.setattr(input_dealing, "TURN_UPLOAD_FACTOR", len(OWNERS))
     for owner in OWNERS:
         network.get_component(owner).submitter._issuers.select_issuer = lambda session_ids: ISSUER
     return network

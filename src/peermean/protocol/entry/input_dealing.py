@@ -109,12 +109,15 @@ class InputDealing:
         services = self._context.services
         seconds = services.clock.get_seconds() - self._awaited_since_seconds
         if self._has_busy_notice:
-            return seconds - self._estimate_queue_seconds()
+            roster = self._context.roster
+            # The roster spreads the full members evenly over the issuers, and the light ones at random.
+            turn_count = 1 + 2 * len(roster.light_members) / roster.member_count
+            return seconds - turn_count * self._estimate_turn_seconds()
         if seconds > REQUEST_ROUND_TRIPS * services.clock.round_trip_seconds:
             self._request_probe = self._request_probe or QueueProbe(
                 services.delivery_tracker, services.clock, [self.scope.issuer], 1
             )
-            return seconds - min(self._request_probe.poll_delay_seconds(), self._estimate_queue_seconds())
+            return seconds - min(self._request_probe.poll_delay_seconds(), self._estimate_turn_seconds())
         return seconds
 
     def release_secrets(self) -> None:
@@ -133,16 +136,12 @@ class InputDealing:
     def _record_busy_notice(self) -> None:
         self._has_busy_notice = True
 
-    def _estimate_queue_seconds(self) -> float:
-        """Return the time for the turns of an issuer with over twice the mean number of owners.
-
-        The notice may be false. So the time is proportional to this sharing's length, like an attempt's cost.
-        """
-        context, roster = self._context, self._context.roster
-        turn_count = 2 * len(roster.all_members) / roster.member_count + 2
+    def _estimate_turn_seconds(self) -> float:
+        """The issuer may only pretend to be busy. So the time is proportional to the cost of an attempt."""
+        context = self._context
         upload_round_trips = context.estimate_upload_round_trips(sum(self.scope.aligned_lengths))
         turn_round_trips = TURN_UPLOAD_FACTOR * upload_round_trips + REQUEST_ROUND_TRIPS
-        return turn_count * turn_round_trips * context.services.clock.round_trip_seconds
+        return turn_round_trips * context.services.clock.round_trip_seconds
 
 
 def is_offer_valid(context: EntryContext, issuer: int, offer: MaskOffer) -> bool:
