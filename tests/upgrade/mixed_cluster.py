@@ -14,24 +14,27 @@ from peermean.client import Client
 from peermean.cluster.processes import Cluster
 from peermean.errors import PeermeanError
 from peermean.files.options import ReadOptions
-from peermean.testing.freight import generate_market
+from peermean.testing.freight import MAX_VOLUME, generate_market
 from tests.node.support import TIMEOUT_SECONDS, wait_until
 
 LANE_COUNT = 8
 ORGANIZER_COUNT = 2
+PRICE_FIELDS = {"max_volume": MAX_VOLUME, "objective": {"type": "quadratic", "below_cost_penalty": 3}}
+LOAD_FIELDS = ({}, PRICE_FIELDS, {"mode": "protected"}, {"mode": "protected", **PRICE_FIELDS})
 ANNOUNCEMENT_TIMEOUT_SECONDS = 20
 SUBMISSION_WINDOW_SECONDS = 2
 """After half of the members have submitted, a session of the load waits this long for the others."""
 
 
 class Session:
-    """An exact session with its own topic and data. The light members' indexes follow the nodes'."""
+    """A session with its own topic and data. The light members' indexes follow the nodes'."""
 
-    def __init__(self, cluster, seed, organizer=0):
+    def __init__(self, cluster, seed, organizer=0, **fields):
         self.cluster, self.organizer = cluster, organizer
         self.market = generate_market(len(cluster.names), LANE_COUNT, seed, dense=True)
         self.acknowledged, self.attempted = set(), set()
-        document = self.market.get_spec_document(f"topic-{seed}", "2027-01")
+        document = self.market.get_spec_document(f"topic-{seed}", "2027-01", **fields)
+        self.is_exact = document["mode"] == "exact"
         self.id = wait_until(lambda: cluster.clients[organizer].create_session(document))
 
     def submit_input(self, member, timeout_seconds=TIMEOUT_SECONDS):
@@ -59,14 +62,15 @@ class Session:
         wait_until(lambda: self.cluster.clients[self.organizer].close_session(self.id))
 
     def check_result(self, members):
-        """Check that `members` have one result, which counts every acknowledged input and is exact."""
+        """Check that `members` have one result, which counts every acknowledged input."""
         clients = [self.cluster.clients[member] for member in members]
         result, *other_results = (client.wait_for_result(self.id, TIMEOUT_SECONDS) for client in clients)
         assert other_results == [result] * len(other_results)
         counted = set(map(self.cluster.names.index, result.counted))
         assert self.acknowledged <= counted <= self.attempted, (self.id, self.acknowledged, counted)
         expected = self.market.compute_expected(counted)
-        assert [lane.mean for lane in result.lanes] == list(map(expected.get_mean, range(LANE_COUNT)))
+        if self.is_exact:
+            assert [lane.mean for lane in result.lanes] == list(map(expected.get_mean, range(LANE_COUNT)))
         return result
 
 
@@ -176,7 +180,9 @@ class Load:
 
     def _run_sessions(self, organizer, generator):
         while not self._stop_event.is_set():
-            session = Session(self._cluster, generator.getrandbits(32), organizer)
+            session = Session(
+                self._cluster, generator.getrandbits(32), organizer, **generator.choice(LOAD_FIELDS)
+            )
             self._run_session(session)
             self.finish_times.append(time.monotonic())
             self.sessions.append(session)
