@@ -19,8 +19,15 @@ from tests.dashboard.carrier import (
     submit_market_costs,
 )
 from tests.dashboard.conftest import open_url
-from tests.dashboard.support import click_button, download_file, drop_file, get_rows
-from tests.light.test_light_commands import approve_proposal
+from tests.dashboard.support import (
+    click_button,
+    create_spec,
+    download_file,
+    drop_file,
+    get_rows,
+    submit_peer_costs,
+)
+from tests.light.test_light_commands import approve_changes, approve_proposal
 from tests.node.support import TIMEOUT_SECONDS, wait_until
 
 MEMBER_NAME = "small-carrier"
@@ -42,6 +49,20 @@ def join_alliance(page, cluster, organizer):
     approve_proposal(cluster, proposal.id)
     expect(page.get_by_role("region", name="Open sessions")).to_contain_text("No session is open")
     wait_until(lambda: organizer.get_node().rosters[-1].version == 2)
+
+
+def fetch_earlier_results(page, cluster):
+    def request_results():
+        with page.expect_response("**/earlier-results*") as response:
+            click_button(page, "Fetch the results from before you joined")
+        return response.value.ok
+
+    card = page.get_by_role("region", name="Latest results")
+    assert not request_results()
+    expect(card).to_contain_text("Your alliance does not share them")
+    approve_changes(cluster, "--policy", "share_earlier_results=true")
+    wait_until(request_results)
+    expect(card).to_contain_text("earlier · 2026-08")
 
 
 def answer_first_questions(page):
@@ -76,8 +97,14 @@ def submit_export(page, period):
 
 def test_carrier_joins_submits_its_exports_and_reads_its_position(browser, cluster, clients, tmp_path):
     organizer, differences = clients[0], {}
+    submit_peer_costs(
+        clients, earlier_id := organizer.create_session(create_spec("earlier", "2026-08")), 4800
+    )
+    organizer.close_session(earlier_id)
+    organizer.wait_for_result(earlier_id, TIMEOUT_SECONDS)
     with run_app(tmp_path / "peermean.toml") as app, open_url(browser, app.origin, app.token) as page:
         join_alliance(page, cluster, organizer)
+        fetch_earlier_results(page, cluster)
         assert not re.search(
             "Neighbors|Participation|Announce|Sign out|roster", page.locator("body").inner_text()
         )

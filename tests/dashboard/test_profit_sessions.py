@@ -19,7 +19,9 @@ def test_final_prices_and_passes_are_shown(page, clients):
     clients[0].close_session(session_id)
     report = clients[0].wait_for_prices(session_id, TIMEOUT_SECONDS)
     expect(get_rows(page, "Passes")).to_have_count(3)
-    expect(get_rows(page, "Prices").first).to_contain_text(f"{MARKUP_LANE}{report.lanes[0].price:,.2f}")
+    expect(get_rows(page, "Prices").first).to_contain_text(
+        f"{MARKUP_LANE}your lane{report.lanes[0].price:,.2f}"
+    )
     expect(get_rows(page, "Prices").last).to_contain_text("Withheld: too few contributors")
     assert clients[0].get_comparison(session_id).statistic == "mean"
     show_session(page, report.passes[1].session)

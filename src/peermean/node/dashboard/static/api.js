@@ -106,7 +106,10 @@ export async function findActiveSession({ topic, period }) {
 
 /** Resolve once the submission or withdrawal is stored. The session's status reports its progress. */
 export function sendInputRequest(session, options, fileName) {
-  const headers = { Prefer: "wait=0", ...(fileName && { "Peermean-File-Name": encodeURIComponent(fileName) }) };
+  const headers = {
+    Prefer: "wait=0",
+    ...(fileName && { "Peermean-File-Name": encodeURIComponent(fileName.toWellFormed()) }),
+  };
   return requestJson(`/sessions/${session.id}/input`, { ...options, headers });
 }
 

@@ -128,7 +128,7 @@ async function refreshState() {
     setLightMember(true);
     pollError = null;
   } else if (error) {
-    if (error.status === 401 || error.status === 403) signOut();
+    if (error.status === 401 || (error.status === 403 && !isLightMember())) signOut();
     if (error.status === 400) navigation.resetCursor(); // A node that lost its disk rejects a cursor.
     pollError = hasToken() || !isLightMember() ? error : null;
   } else {

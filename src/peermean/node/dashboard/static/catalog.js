@@ -58,8 +58,7 @@ function createCatalogTable(spec) {
 }
 
 function describeInput({ objective, statistics, decimals, max_volume }) {
-  if (objective?.type === "curve")
-    return "A cost curve for each lane that you serve: rows of lane, price and cost.";
+  if (objective?.type === "curve") return "A cost curve for each lane that you serve: rows of lane, price and cost.";
   if (objective?.type === "profit")
     return "Your lanes as rows of lane, cost, volume, price and elasticity, and any rows capacity and balance.";
   const isWeighted = max_volume > 1 && (objective || statistics.includes("weighted_mean"));
@@ -68,9 +67,7 @@ function describeInput({ objective, statistics, decimals, max_volume }) {
 }
 
 export function formatStatistics(spec) {
-  const names = listStatistics(spec).map((name) =>
-    name === "price" ? "joint price" : name.replaceAll("_", " "),
-  );
+  const names = listStatistics(spec).map((name) => (name === "price" ? "joint price" : name.replaceAll("_", " ")));
   return listFormat.format(names);
 }
 
@@ -85,7 +82,7 @@ function describeProtection({ mode, noise }) {
   const text =
     mode === "exact"
       ? "Exact figures. Comparing two results over unchanged costs can reveal yours."
-      : "Extreme costs are limited and each node adds secret noise, so figures are estimates.";
+      : "Extreme costs are limited and each member adds secret noise, so figures are estimates.";
   return noise
     ? `${text} Each member adds noise of up to ${+(100 * noise).toPrecision(6)}% of a lane's range.`
     : text;
@@ -93,7 +90,7 @@ function describeProtection({ mode, noise }) {
 
 function describePrices({ type, below_cost_penalty: penalty = 1, max_slope: maxSlope, constraints = [] }) {
   if (type === "profit")
-    return "They maximize the summed profit. Your node answers further passes, each from your exposure budget.";
+    return "They maximize the summed profit. Further passes are answered automatically, each from your exposure budget.";
   const parameter = type === "curve" ? `Max slope ${maxSlope}.` : `Below cost penalty ${penalty}.`;
   if (constraints.length === 0) return parameter;
   return `${parameter} Subject to ${formatCount(constraints.length, "constraint")} of the organizer.`;

@@ -26,6 +26,8 @@ const ERRORS = [
       "contribution could reveal your costs, so it accepts none. You can submit to the next session.",
   ],
   [/\. Review them with `peermean session terms`, and set approve_terms to \w+/, `. ${TERMS_ADVICE}`],
+  [/^proposal \w+ awaits approvals$/, "Your request has arrived, and awaits the members' approvals."],
+  [/^the policy .* share_earlier_results to false$/, "Your alliance does not share them with new members."],
   [/\bpass allow_repeat\b/, "tick allow_repeat"],
   [/run `peermean session withdraw`/, "click “Withdraw”"],
   [/\bmax_upload_bytes\b/, "the upload limit in bytes"],
@@ -84,7 +86,8 @@ export function hasSubmitted({ has_input, input_state }) {
 export function describeParticipation(session) {
   const { status, input_state, is_counted } = session;
   if (input_state === "pending") return "pending";
-  if (session.latest_request?.state === "dropped" && is_counted !== false) return "last change too late";
+  const lossLabel = { dropped: "last change too late", failed: "last change failed" }[session.latest_request?.state];
+  if (lossLabel && is_counted !== false && status !== "refused") return lossLabel;
   if (status === "open") return hasSubmitted(session) ? "submitted" : "not submitted";
   return is_counted === false ? "not counted" : null;
 }
@@ -106,13 +109,9 @@ export function registerControl(name, label = formatIdentifier(name)) {
 
 /** Name sessions by topic and period, and parameters by their controls. Quoted text stays unchanged. */
 export function translateError(message) {
-  const text = ERRORS.reduce(
-    (result, [pattern, replacement]) => result.replace(pattern, replacement),
-    message,
-  );
+  const text = ERRORS.reduce((result, [pattern, replacement]) => result.replace(pattern, replacement), message);
   const translated = text.replace(TOKEN_PATTERN, (token, sessionId, verb = "", word) => {
-    if (sessionId)
-      return sessionLabels.has(sessionId) ? `session ${sessionLabels.get(sessionId)}` : "the session";
+    if (sessionId) return sessionLabels.has(sessionId) ? `session ${sessionLabels.get(sessionId)}` : "the session";
     const isParameter = controlLabels.has(word) && (verb !== "" || word.includes("_"));
     return isParameter ? `${verb}“${controlLabels.get(word)}”` : token;
   });
@@ -120,8 +119,7 @@ export function translateError(message) {
 }
 
 export function createGuidance(severity, title, text, reason, ...actions) {
-  const details =
-    reason && createElement("details", {}, createElement("summary", {}, "Technical reason"), reason);
+  const details = reason && createElement("details", {}, createElement("summary", {}, "Technical reason"), reason);
   return createMessage(severity, createElement("b", {}, title), " ", text, ...actions, details);
 }
 

@@ -79,7 +79,11 @@ function createOwnColumns(spec) {
   const formatDifference = (percent, { difference }) =>
     percent == null
       ? "–"
-      : [createDeviationBar(percent), formatPercent(percent), createElement("small", {}, formatAmount(difference))];
+      : [
+          createDeviationBar(percent),
+          createElement("span", { class: "percent" }, formatPercent(percent)),
+          createElement("small", {}, formatAmount(difference)),
+        ];
   return [
     {
       title: "Your cost",

@@ -56,14 +56,14 @@ function createSampleTable({ columns, rows, questions }, onChoose) {
       { class: reason && "omitted" },
       createElement("td", { class: "row-number" }, row),
       columns.map((_, index) => createElement("td", getCellAttributes(index), cells[index])),
-      hasOmissions && createElement("td", { title: reason }, reason),
+      hasOmissions && createElement("td", { class: "omission", title: reason }, reason),
     );
   const header = createElement(
     "tr",
     {},
     createElement("th", {}, "Row"),
     columns.map(createHeaderCell),
-    hasOmissions && createElement("th", {}, "Left out because"),
+    hasOmissions && createElement("th", { class: "omission" }, "Left out"),
   );
   return createElement(
     "div",

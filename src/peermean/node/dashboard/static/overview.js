@@ -1,7 +1,17 @@
 // The first view: the open sessions with their deadlines, and the latest result of each topic.
 
 import { requestJson } from "./api.js";
-import { createBadge, createCard, createElement, createNote, formatTime, updateChildren } from "./dom.js";
+import {
+  createActionButton,
+  createBadge,
+  createCard,
+  createElement,
+  createNote,
+  formatCount,
+  formatInteger,
+  formatTime,
+  updateChildren,
+} from "./dom.js";
 import { createSessionBadge, describeParticipation, formatSessionLabel, hasSubmitted } from "./guidance.js";
 import { ANNOUNCEMENT_ROUTE, SESSION_ROUTE } from "./routes.js";
 
@@ -70,9 +80,21 @@ function createEmptyNote(canAnnounce) {
   return createNote("No session is open. ", nextStep);
 }
 
+function createEarlierResultsButton(output) {
+  async function fetchResults() {
+    const counts = await requestJson("/earlier-results", { method: "POST" });
+    const remainder =
+      counts.unavailable_count > 0 &&
+      ` ${formatInteger(counts.unavailable_count)} could not be fetched; try again later.`;
+    output.replaceChildren(createNote(`Fetched ${formatCount(counts.fetched_count, "result")}.`, remainder));
+  }
+  return createActionButton("Fetch the results from before you joined", output, fetchResults, { class: "link" });
+}
+
 export function createOverview() {
-  const [openList, resultList] = [createElement("div"), createElement("div")];
-  const resultCard = createCard("Latest results", resultList);
+  const [openList, resultList, output] = Array.from({ length: 3 }, () => createElement("div"));
+  const earlierResultsButton = createEarlierResultsButton(output);
+  const resultCard = createCard("Latest results", resultList, earlierResultsButton, output);
   let [node, isLoading] = [null, false];
 
   /** An open session can be older than the sidebar's page. */
@@ -94,7 +116,8 @@ export function createOverview() {
     const closedSessions = state.page.sessions.filter(({ status }) => status !== "open").reverse();
     const isLatest = (session) => closedSessions.find(({ topic }) => topic === session.topic) === session;
     updateChildren(resultList, closedSessions.filter(isLatest).slice(0, MAX_RESULT_COUNT).map(createClosedRow));
-    resultCard.hidden = closedSessions.length === 0;
+    earlierResultsButton.hidden = !node.isAdmin || !(node.rosters.at(-1)?.version > 1);
+    resultCard.hidden = closedSessions.length === 0 && earlierResultsButton.hidden;
     poll();
   }
 

@@ -48,16 +48,6 @@ export function createReadReport(spec, report) {
     "Check them for typos; a correct value needs no action.";
   return [
     report.limits.length > 0 && [createMessage("warning", limitMessage), createLimitTable(spec, report.limits)],
-    report.lane_count_without_band > 0 &&
-      createNote(
-        `${formatCount(report.lane_count_without_band, "lane")} without history may be limited too, `,
-        "if your cost is far from the others. This page shows that after the result.",
-      ),
-    report.exposure != null &&
-      createNote(
-        `Exposure budget: ${formatInteger(report.exposure.remaining_count)} of `,
-        `${formatCount(report.exposure.budget, "session")} a year remain for nearly the same costs.`,
-      ),
     skippedCount > 0 && [
       createRowWarning(`Skipped ${formatCount(skippedCount, "row")}.`, report.skipped_rows, skippedCount),
       createSkippedRowTable(report.skipped_rows),
@@ -75,5 +65,15 @@ export function createReadReport(spec, report) {
         { title: "Counted", key: "is_counted", format: (isCounted) => (isCounted ? "yes" : "no") },
       ]),
     ],
+    report.lane_count_without_band > 0 &&
+      createNote(
+        `${formatCount(report.lane_count_without_band, "lane")} without history may be limited `,
+        "if your cost is far from the others. This page shows that after the result.",
+      ),
+    report.exposure != null &&
+      createNote(
+        `Exposure budget: ${formatInteger(report.exposure.remaining_count)} of `,
+        `${formatCount(report.exposure.budget, "session")} a year remain for nearly the same costs.`,
+      ),
   ].flat();
 }

@@ -14,7 +14,7 @@ function formatSentence(text) {
   return text ? `${text[0].toUpperCase()}${text.slice(1).replace(/\.$/, "")}. ` : "";
 }
 
-function describeRunningDuty() {
+export function describeRunningDuty() {
   return isLightMember() ? "Keep this computer on and peermean running." : "Keep your node running.";
 }
 
@@ -53,7 +53,8 @@ function createLossGuidance(session) {
   const { latest_request: request } = session;
   const title = { dropped: "Too late.", replaced: "Replaced.", failed: "Failed." }[request.state];
   const text = `${describeRequest(request)} does not count. ${formatSentence(request.reason)}`;
-  return createGuidance("error", title, text + describeCountedInput(session));
+  // The request of another copy is no earlier submission, and this one does not know its file.
+  return createGuidance("error", title, text + (request.state === "replaced" ? "" : describeCountedInput(session)));
 }
 
 function createCommitGuidance(session, hasFurtherDuties) {

@@ -100,7 +100,7 @@ async function createFinalCards(session, spec, node) {
   const result = await getImmutableJson(`/sessions/${session.id}/result`);
   const cards =
     spec.objective?.type === "profit"
-      ? [createParticipationGuidance(result, node.name, true), await createProfitCards(session, spec)]
+      ? [createParticipationGuidance(result, node.name, true), await createProfitCards(session, spec, node.canSubmit)]
       : await createResultCards(session, spec, node);
   return [cards, createConstraintsCard(spec, result.protections?.unapplied_constraints)];
 }

@@ -92,7 +92,7 @@ export async function createTermsCard(session, onApprove) {
 
   async function approveTerms() {
     await requestJson(`${path}/approve`, { method: "POST" });
-    replaceChildren(element, createMessage("success", "You have approved this session's terms."));
+    replaceChildren(element, createNote("You have approved this session's terms."));
     onApprove();
   }
 

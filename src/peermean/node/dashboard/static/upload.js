@@ -12,7 +12,7 @@ import {
   replaceChildren,
 } from "./dom.js";
 import { createFilePicker } from "./file-picker.js";
-import { findTermsRefusal, isLightMember } from "./guidance.js";
+import { findTermsRefusal, hasSubmitted, isLightMember } from "./guidance.js";
 import { createColumnEditor, createQuestions, listOptionPairs } from "./layout.js";
 import { createReadReport, describeRows } from "./read-report.js";
 import { isUncertain } from "./request-state.js";
@@ -57,8 +57,8 @@ function redrawEditor(editor, focusedLabel, ...children) {
  * Return the element, `checkFile()` to repeat the dry run, and `setSession(session)`.
  *
  * `listener.onFailure({fileName, error, isSubmission})` reports a file that was not accepted, and gets null
- * before each attempt. The caller shows it in `failureElement`. `listener.onTermsRefusal(reason)` asks for an approval,
- * and `listener.onSubmit(error)` resolves once the session's status has been fetched again.
+ * before each attempt. The caller shows it in `failureElement`. `listener.onTermsRefusal(reason)` asks for an
+ * approval, and `listener.onSubmit(error)` resolves once the session's status has been fetched again.
  */
 export function createUploadCard(session, spec, failureElement, listener) {
   const path = `/sessions/${session.id}`;
@@ -73,7 +73,9 @@ export function createUploadCard(session, spec, failureElement, listener) {
     " Allow repeated data (can reveal it)",
   );
   const submitButton = createElement("button", { type: "button", class: "primary", onclick: submitFile }, "Submit");
-  const toolbar = createToolbar(submitButton, repeatLabel);
+  const submitNote = createElement("span", { class: "muted" });
+  const toolbar = createElement("div", { class: "toolbar sticky" }, submitButton, repeatLabel, submitNote);
+  const replacementNote = createNote("A new file replaces all of your submission.");
   // The file as the member sees it: `{name, body, layout}`. An answer about an earlier draft is dropped.
   let draft = null;
   let submittedFileName = null;
@@ -85,7 +87,7 @@ export function createUploadCard(session, spec, failureElement, listener) {
     toolbar.hidden = !draft?.layout?.confirmation;
     submitButton.disabled = repeatCheckbox.checked = false;
     repeatLabel.hidden = true;
-    for (const output of [checkOutput, receiptOutput]) output.replaceChildren();
+    for (const output of [checkOutput, submitNote, receiptOutput]) output.replaceChildren();
     if (!draft) editor.replaceChildren();
     listener.onFailure(null);
     return draft;
@@ -112,7 +114,7 @@ export function createUploadCard(session, spec, failureElement, listener) {
     const request = requestJson(`${path}/input/layout`, { method: "POST", query: listOptionPairs(options), body });
     const [{ value: layout, reason: error }] = await Promise.allSettled([request]);
     if (draft !== newDraft) return;
-    if (error) return showLayoutError(error.message, () => loadLayout(newDraft, options));
+    if (error) return showLayoutError(error.message, () => loadLayout(newDraft, isUncertain(error) ? options : {}));
     setDraft({ name, body, layout });
     redrawEditor(editor, focusedLabel, createLayoutSteps(layout));
     if (layout.confirmation) await checkFile();
@@ -141,7 +143,6 @@ export function createUploadCard(session, spec, failureElement, listener) {
 
   function showRefusal(error) {
     const termsRefusal = findTermsRefusal(error.message);
-    submitButton.disabled = true;
     if (termsRefusal) listener.onTermsRefusal(termsRefusal);
     repeatLabel.hidden &&= !error.message.includes("Allow repeated data");
   }
@@ -156,26 +157,24 @@ export function createUploadCard(session, spec, failureElement, listener) {
     const [{ value: preview, reason: error }] = await Promise.allSettled([request]);
     if (draft !== checkedDraft || (error && isUncertain(error))) return;
     if (error) {
+      submitButton.disabled = true;
       showRefusal(error);
       return listener.onFailure({ fileName: draft.name, error });
     }
-    const summary = `${formatCount(preview.lanes.length, "lane")} ${describeRows(preview)}`;
-    replaceChildren(
-      checkOutput,
-      createReadReport(spec, preview),
-      createNote(`${summary}. Nothing is submitted yet.`),
-    );
+    replaceChildren(checkOutput, createReadReport(spec, preview));
+    submitNote.textContent = `${formatCount(preview.lanes.length, "lane")} ${describeRows(preview)}. Nothing is submitted yet.`;
   }
 
   async function submitFile() {
-    const submittedDraft = (draft = { ...draft });
-    const { name, body } = draft;
+    const { name, body, layout } = (draft = { ...draft });
+    replaceChildren(submitNote, createElement("span", { class: "spinner" }), "Submitting. Keep this page open.");
     editor.disabled = submitButton.disabled = true;
     listener.onFailure(null);
     const request = sendInputRequest(session, { method: "PUT", query: getQuery(), body }, name);
     const [{ value: receipt, reason: error }] = await Promise.allSettled([request]);
     await listener.onSubmit(error);
-    if (draft === submittedDraft) {
+    if (draft?.layout === layout) {
+      submitNote.replaceChildren();
       editor.disabled = submitButton.disabled = false;
       if (!error) setDraft(null);
       else if (!isUncertain(error)) showRefusal(error);
@@ -187,15 +186,19 @@ export function createUploadCard(session, spec, failureElement, listener) {
   }
 
   /** A report is shown only while its file is the latest request. */
-  function setSession({ latest_request: request }) {
+  function setSession(latestSession) {
+    const request = latestSession.latest_request;
+    replacementNote.hidden = !hasSubmitted(latestSession);
     if (request && request.file_name !== submittedFileName) receiptOutput.replaceChildren();
   }
 
   setDraft(null);
+  setSession(session);
   const element = createCard(
     "Submit your costs",
     createIntroduction(session, spec, downloadOutput),
     downloadOutput,
+    replacementNote,
     picker.element,
     editor,
     checkOutput,
