@@ -61,7 +61,7 @@ from peermean.statistics.submission import Submission
 AUTOMATIC_RETRY_SECONDS = 3 * INPUT_CALL_SECONDS
 """After an automatic call has failed, further ones get its error for this long."""
 BACKLOG_SECONDS = 3 * IDLE_ROUND_SECONDS
-"""A request that waits longer shows an overload. Entries then precede closes and lane masks."""
+"""A request that waits longer shows an overload. Entries then precede closes."""
 MAX_WAITING_SESSION_COUNT = 12
 """Those that lack their admission, own entry or lane masks. An entry's duration shows only a part of that."""
 REQUEST_PREFIX = "input-request/"
@@ -187,9 +187,8 @@ class InputQueue(Component):
             self.advance_request(session_id)
         for session_id in filterfalse(self._calls.__contains__, self._waiters.list_sessions()):
             self._report_outcome(session_id)
-        if has_late_request := self._has_late_request():
+        if self._has_late_request():
             self._backlog_at_seconds = self._host.get_monotonic_seconds()
-        self._entry.context.has_backlog = has_late_request
 
     def is_queued(self, record: SessionRecord, submission: Submission, allows_repeat: bool) -> bool:
         """Return whether the session's unsettled request is this manual one, and so is stored already."""

@@ -60,8 +60,6 @@ class EntryContext:
         """Those with a verified fraud proof. They get no further receipts."""
         self.silent_holders: dict[int, float] = {}
         """For each holder that owes a receipt, the clock's round trip count at the first unanswered share."""
-        self.has_backlog = False
-        """Whether this member's requests take so long that they may miss their closes."""
         self.upload_time_share = 1.0
         """The time of this member's latest sharing, relative to the slowest supported uplink. At most 1."""
         self._aligned_lengths: dict[bytes, int] = {}
