@@ -1,18 +1,21 @@
 """What the policy of a new alliance keeps an organizer from learning, on running nodes."""
 
 import time
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
+from peermean.client import Client
 from peermean.errors import ConflictError, InvalidInputError
 from peermean.files.options import ReadOptions
 from peermean.membership.policy import Policy, create_alliance_policy
 from tests.node import test_standing_rules as rules
 from tests.node.support import wait_until
 from tests.node.test_turnout_limits import search_cost
-from tests.open_bugs.clusters import run_members
+from tests.open_bugs.clusters import amend_roster, run_members
 
 DAY_SECONDS = 86_400
 FILE = b"lane,cost\nCHI-ATL,1800\n"
@@ -25,15 +28,11 @@ def configure_rule(cluster):
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(
-            "peermean.cluster.plan.Policy", partial(Policy, limits=create_alliance_policy({}).limits)
-        )
-        with run_members(tmp_path_factory.mktemp("cluster"), protocol_version=7, prepare=configure_rule) as (
-            running_cluster,
-            _,
-        ):
-            yield running_cluster
+    with ExitStack() as resources:
+        with patch("peermean.cluster.plan.Policy", partial(Policy, limits=create_alliance_policy({}).limits)):
+            members = run_members(tmp_path_factory.mktemp("cluster"), prepare=configure_rule)
+            running_cluster, _ = resources.enter_context(members)
+        yield running_cluster
 
 
 def announce_session(cluster, topic, period, name="CHI-ATL", maximum=6000, **fields):
@@ -105,3 +104,15 @@ def test_series_without_deadlines_is_not_announced_ahead(cluster):
     first_id = announce_session(cluster, "unordered", "2026-01", closes_at=None)
     with pytest.raises(ConflictError, match=f"{first_id} .* give both a closes_at"):
         announce_session(cluster, "unordered", "2026-02")
+
+
+def test_running_alliance_adopts_the_limits_for_nodes_and_light_members(tmp_path):
+    with run_members(tmp_path, light_member_count=1) as (cluster, clients):
+        amend_roster(clients, settings={"min_open_hours": 24, "approve_changed_terms": True})
+        first_id, second_id = (announce_session(cluster, topic, "2026-01") for topic in ("van", "new"))
+        with pytest.raises(ConflictError, match="min_open_hours"):
+            clients[0].close_session(first_id)
+        with Client.from_config(cluster.light_members[0].config_file) as member:
+            member.submit_file(first_id, FILE)
+            with pytest.raises(InvalidInputError, match="not approved"):
+                member.submit_file(second_id, FILE)
