@@ -36,6 +36,11 @@ def test_changed_terms_are_shown_side_by_side_and_approved_for_their_session(pag
         page.get_by_placeholder("Search ZIP codes").fill(query)
         expect(get_rows(page, "Markets").locator("td:first-child")).to_have_text(expected)
 
+    click_button(page, "Show all terms")
+    expect(get_review(page).get_by_role("columnheader", name="Before")).to_have_count(0)
+    get_review(page).get_by_text("All other terms").click()
+    expect(get_review(page).get_by_role("row").filter(has_text="Currency")).to_contain_text("USD")
+
     select_file(page, LOAD_FILE)
     expect(page.get_by_role("status")).to_contain_text("Review the terms above")
     expect(page.get_by_role("button", name="Submit", exact=True)).to_be_disabled()

@@ -6,7 +6,7 @@ import openpyxl
 from msgspec.structs import replace
 
 from peermean.files.reports.comparisons import ComparedLane, ComparedPeriod, Comparison
-from peermean.files.reports.positions import Position, export_position
+from peermean.files.reports.positions import Position, count_history_periods, export_position
 
 FORMULA_LANE = "=HYPERLINK(1)"
 PERIOD = ComparedPeriod("00", "2027-02", "2027-01", "", [], "USD")
@@ -75,3 +75,8 @@ def test_history_has_each_period_in_its_own_currency():
     history = replace(COMPARISON, periods=periods, lanes=[replace(OWN_LANE, period="2027-01"), OWN_LANE])
     _, *rows = load_workbook(Position(COMPARISON, history, 2, None))["History"].values
     assert [(row[1], row[-1]) for row in rows] == [("2027-01", "CAD"), ("2027-02", "USD")]
+
+
+def test_member_with_many_lanes_gets_a_shorter_history():
+    comparisons = (replace(COMPARISON, lanes=[OWN_LANE] * count) for count in (0, 2000, 10_000, 50_000))
+    assert [count_history_periods(comparison, 12) for comparison in comparisons] == [12, 12, 3, 0]

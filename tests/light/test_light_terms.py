@@ -33,3 +33,21 @@ def test_changed_ranges_and_markets_need_an_approval(cluster, client):
     with pytest.raises(SubmissionsError, match="not approved the session's markets"):
         client.submit_files(files)
     assert client.submit_files(files, ReadOptions(approve_terms=tuple(files))).keys() == files.keys()
+
+
+def test_terms_are_reviewed_and_approved_and_a_dry_run_approves_nothing(cluster, client):
+    def announce_session(period, maximum):
+        lanes = [{"lane": "C-D", "min": 400, "max": maximum}]
+        return open_session(cluster, "reviewed", slice(0), lanes=lanes, mode="protected", period=period)
+
+    data = b"lane,cost\nC-D,2900\n"
+    client.submit_file(announce_session("1", 6000), data)
+    session_id = announce_session("2", 3000)
+    client.preview_file(session_id, data, ReadOptions(approve_terms=session_id))
+    with pytest.raises(InvalidInputError, match="max of lane 'C-D'"):
+        client.submit_file(session_id, data)
+    assert [(item.old, item.new) for item in client.get_terms(session_id).changes] == [
+        ("400 to 6,000", "400 to 3,000")
+    ]
+    assert client.approve_terms(session_id).is_approved
+    assert client.submit_file(session_id, data).lane_count == 1

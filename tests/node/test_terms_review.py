@@ -61,7 +61,7 @@ def test_command_prints_the_difference_and_a_dry_run_approves_nothing(node, tmp_
     assert "peermean session terms" in error
     lines = [" ".join(line.split()) for line in run_session_command("terms", session_id[:8]).splitlines()]
     assert lines[:2] == ["term lane before (2027-01) now", "Allowed cost CHI-ATL 400 to 9,000 400 to 5,000"]
-    assert "601 - CHI" in lines
+    assert {"601 - CHI", "303 ATL ATL"} <= set(lines)  # The approval covers the whole table.
     assert not client.get_terms(session_id).is_approved
     assert "You have approved" in run_session_command("terms", session_id, "--approve")
     assert "Submitted 1 lane" in run_session_command("submit", session_id, file)

@@ -42,7 +42,9 @@ def _print_review(review: TermsReview) -> None:
     if review.changes:
         rows = ((item.term, item.lane, *(item.old, item.new)[first_index:]) for item in review.changes)
         print_table(("term", "lane", *value_titles), rows)
-    if markets := [item for item in review.markets if item.old != item.new]:
+    if markets := [
+        item for item in review.markets if item.old != item.new or not review.are_markets_approved
+    ]:
         print("\nMarkets:" if review.changes else "Markets:")
         rows = ((item.location, *(item.old, item.new)[first_index:]) for item in markets)
         print_table(("location", *value_titles), rows)

@@ -29,7 +29,7 @@ from peermean.errors import InvalidInputError
 from peermean.files.costs.submissions import describe_submission
 from peermean.files.reports.comparisons import export_comparison
 from peermean.files.reports.export import MEDIA_TYPES
-from peermean.files.reports.positions import Position, export_position
+from peermean.files.reports.positions import Position, count_history_periods, export_position
 from peermean.files.reports.templates import export_template
 from peermean.owner.comparisons import ComparisonService
 from peermean.owner.exports import Document, Exporter, convert_result, encode_json
@@ -140,10 +140,10 @@ class MemberHandlers:
         selection = ComparisonQuery(query.statistic, own_costs=query.own_costs)
         comparison = await self._comparisons.compare_session(session_id, selection)
         history, result_lanes = None, []
-        if query.own_costs:
+        if query.own_costs and (period_count := count_history_periods(comparison, DEFAULT_PERIOD_COUNT)):
             selection = ComparisonQuery(comparison.statistic, own_lanes=True)
             history = await self._comparisons.compare_topic(
-                comparison.topic, DEFAULT_PERIOD_COUNT, selection, session_id
+                comparison.topic, period_count, selection, session_id
             )
         if query.bounds:
             result_lanes = msgspec.json.decode(await self._sessions.render_result(session_id))["lanes"]

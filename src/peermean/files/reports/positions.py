@@ -24,13 +24,16 @@ BOUND_DESCRIPTIONS = {
 }
 """By the field of a result's lane, without the prefix of its statistic."""
 
+MAX_HISTORY_ROW_COUNT = 30_000
+"""A worksheet takes about 0.2 s per 1,000 rows, so a member with many lanes gets fewer periods."""
+
 _PERCENT_FORMAT = "+0.0;-0.0;0.0"
 _TEXT_WIDTHS = {"Lane": 30, "Note": 44}
 _MIN_WIDTH = 12
 
 
 class Position(NamedTuple):
-    """`history` has the own lanes, or is None without own costs. `result_lanes` is empty without bounds."""
+    """`history` has the own lanes, or is None if it is omitted. `result_lanes` is empty without bounds."""
 
     comparison: Comparison
     history: Comparison | None
@@ -43,6 +46,11 @@ class _Column(NamedTuple):
     title: str
     values: Sequence[Any]
     number_format: str | None = None
+
+
+def count_history_periods(comparison: Comparison, max_period_count: int) -> int:
+    own_lane_count = sum(lane.own_cost is not None for lane in comparison.lanes)
+    return min(max_period_count, MAX_HISTORY_ROW_COUNT // max(own_lane_count, 1))
 
 
 def export_position(position: Position, file_format: str = "xlsx") -> bytes:

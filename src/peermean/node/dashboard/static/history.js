@@ -15,6 +15,8 @@ import { createDeviationBar, formatBenchmarkName } from "./lane-columns.js";
 import { SESSION_ROUTE } from "./routes.js";
 
 const MIN_FULL_BAR_PERCENT = 10;
+const MAX_PERIOD_COUNT = 12;
+const MAX_HISTORY_ROW_COUNT = 100_000; // A member with many lanes gets fewer periods.
 
 function describeFigure({ isInCatalog, value }, formatCost) {
   if (value == null) return isInCatalog ? "not published" : "not in the catalog";
@@ -72,8 +74,9 @@ export async function createLaneHistory(session, lane, statistic, decimals) {
 }
 
 /** Return the median difference of the own lanes in each period, the newest first. */
-export async function createPositionHistory(session, statistic) {
-  const { periods, lanes } = await requestHistory(session, { own_lanes: true, statistic });
+export async function createPositionHistory(session, statistic, ownLaneCount) {
+  const periodCount = Math.min(MAX_PERIOD_COUNT, Math.ceil(MAX_HISTORY_ROW_COUNT / ownLaneCount));
+  const { periods, lanes } = await requestHistory(session, { own_lanes: true, statistic, periods: periodCount });
   const rows = periods.map(({ id, period }) => {
     const percents = lanes.flatMap((lane) => (lane.period === period ? (lane.difference_percent ?? []) : []));
     return { id, period, laneCount: percents.length, percent: computeMedian(percents) };

@@ -95,7 +95,9 @@ export async function createResultCards(session, spec, { name: memberName, canSu
     lanesCard.showComparison(comparison);
     showHistory();
     if (ownLanes.length === 0) return;
-    const position = createAsyncContainer(() => createPositionHistory(session, comparison.statistic));
+    const position = createAsyncContainer(() =>
+      createPositionHistory(session, comparison.statistic, ownLanes.length),
+    );
     positionContainer.replaceChildren(createCard("Your position", position));
   }
 

@@ -110,6 +110,7 @@ export async function createTermsCard(session, onApprove) {
         : [changeTable, marketTable],
       createToolbar(
         createActionButton("Approve these terms", output, approveTerms, { class: "primary" }),
+        review.previous_period !== null && createActionButton("Show all terms", output, showAllTerms),
         createElement("small", {}, "An organizer that changes terms again and again can narrow down your costs."),
       ),
       output,
@@ -118,13 +119,18 @@ export async function createTermsCard(session, onApprove) {
     return card;
   }
 
-  /** The refused limits can differ from those of another topic, and then every term is listed. */
-  async function show(reason) {
-    if (!review.needs_review) review = await requestJson(path, { query: { all: true } });
-    replaceChildren(reasonContainer, reason && createMessage("warning", reason));
-    if (!element.contains(reasonContainer)) element.replaceChildren(createReview());
+  async function showAllTerms() {
+    review = await requestJson(path, { query: { all: true } });
+    element.replaceChildren(createReview());
   }
 
-  if (review.needs_review) await show(null);
+  /** The refused limits can differ from those of another topic, and then every term is listed. */
+  async function show(reason) {
+    replaceChildren(reasonContainer, createMessage("warning", reason));
+    if (!element.contains(reasonContainer)) await showAllTerms();
+    element.scrollIntoView({ block: "nearest" });
+  }
+
+  if (review.needs_review) element.append(createReview());
   return { element, show };
 }
