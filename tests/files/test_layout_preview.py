@@ -202,13 +202,15 @@ def test_bad_file_is_a_question(data):
     [
         "lane,cost,abzug\nCHI-ATL,1900.00,1200.00\nCHI-ATL,2100.00,1200.00\n",
         "lane,cost,abzug\nCHI-ATL,2000.00,0.125\n",
-        "lane,cost\nCHI-ATL,1800\nSome rows were dropped,\n",
+        "lane,cost,loads\nCHI-ATL,3800,2\n",
+        "lane,cost\nCHI-ATL,1800\nSome loads were dropped,\n",
     ],
 )
 def test_preview_asks_about_what_an_unconfirmed_layout_passes(text):
     options = ReadOptions(duplicates="mean")
-    assert parse_file(text.encode(), SPEC, options).report.row_count
-    assert len(preview_layout(text.encode(), SPEC, options).questions) == 1
+    spec = create_freight_spec(cost_includes=None)
+    assert parse_file(text.encode(), spec, options).report.row_count
+    assert len(preview_layout(text.encode(), spec, options).questions) == 1
 
 
 def test_confirmation_dismisses_the_doubts_about_unknown_columns():

@@ -26,7 +26,7 @@ MAPPING = {
     "cost_column": "Linehaul",
     "volume_source": "rows",
 }
-ALL_DATES = {"value_meaning": "Shipped:*=count"}
+ALL_DATES = {"value_meaning": ("Shipped:*=count", "Month:*=count")}
 REEFER = {"filter_column": "Equipment", "filter_value": "reefer"}
 
 

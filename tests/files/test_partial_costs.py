@@ -36,6 +36,7 @@ def test_unread_charge_needs_a_role_if_the_session_defines_its_costs(column, nam
     ("header", "values", "answer"),
     [
         ("Total", "1900", {"cost_column": "Total"}),
+        ("Gross", "1900", {"cost_column": "Gross", "value_meaning": "Linehaul:*=count"}),
         ("Fuel,Total", "400,1900", {"cost_column": "Total"}),
         (
             "Miles,FSC/mi",
@@ -99,11 +100,22 @@ def test_load_of_another_period_does_not_count(name, outside, inside):
     check_answer(text, SPEC, MEAN, "outside period '2027-01'", {"date_column": name}, 1900)
 
 
-def test_month_column_selects_the_period():
-    text = "Month,lane,cost\nDec-26,CHI-ATL,1300\nJan-27,CHI-ATL,1900\n"
-    check_answer(
-        text, SPEC, MEAN, "outside period", {"filter_column": "Month", "filter_value": "Jan-27"}, 1900
-    )
+def test_heading_of_another_period_needs_a_meaning():
+    text = "lane,cost\nDecember 2026,\nCHI-ATL,1300\nJanuary 2027,\nCHI-ATL,1900\n"
+    check_answer(text, SPEC, MEAN, "'December 2026'", {"value_meaning": "heading:December 2026=skip"}, 1900)
+
+
+def test_invoice_date_does_not_vouch_for_an_old_load():
+    text = "Billed,Ran,lane,cost\n2027-01-03,2026-11-04,CHI-ATL,1300\n2027-01-09,2027-01-06,CHI-ATL,1900\n"
+    check_answer(text, SPEC, MEAN, "column 'ran'", {"date_column": "Ran"}, 1900)
+
+
+@pytest.mark.parametrize(
+    ("outside", "inside"), [("Dec-26", "Jan-27"), ("December", "January"), ("202612", "202701")]
+)
+def test_month_column_selects_the_period(outside, inside):
+    text = f"Month,lane,cost\n{outside},CHI-ATL,1300\n{inside},CHI-ATL,1900\n"
+    check_answer(text, SPEC, MEAN, "outside period", {"filter_column": "Month", "filter_value": inside}, 1900)
 
 
 @pytest.mark.parametrize("period", ["2027-01", "Jan 2027", "Q4 2026"])
@@ -124,7 +136,8 @@ def test_date_of_the_export_does_not_vouch_for_its_loads():
     ("header", "first", "second"),
     [
         ("Shipped,Due", "2027-01-05,2027-03-06", "2027-01-30,2027-03-31"),
-        ("Shipped,Delivered", "2026-12-30,2027-01-02", "2027-01-20,2027-01-22"),
+        ("Shipped,Delivered", "2027-01-30,2027-02-02", "2027-01-20,2027-01-22"),
+        ("Shipped,Ordered", "2027-01-02,2026-12-28", "2027-01-20,2027-01-15"),
         ("Shipped,Paid", "01/05/2027,1900-01-01", "01/02/2027,"),
     ],
 )
@@ -156,6 +169,22 @@ def test_load_that_the_period_splits_can_be_left_out(options):
     )
 
 
+@pytest.mark.parametrize(
+    ("column", "numbers", "rule"),
+    [
+        ("Type", ("4821", "4821"), "add"),
+        ("Driver", ("4821", "4821"), None),
+        ("Status", ("4821-1", "4821-2"), "add-related"),
+        ("Status", ("4821", ""), "add"),
+    ],
+)
+def test_any_filter_that_splits_a_load_is_detected(column, numbers, rule):
+    text = f"load,lane,cost,{column}\n4800,CHI-ATL,1900,A\n{numbers[0]},CHI-ATL,950,A\n"
+    text += f"{numbers[1]},CHI-ATL,950,B\n"
+    options = LOADS | {"filter_column": column, "filter_value": "A", "load_amounts": rule}
+    check_answer(text, SPEC, options, "has another amount", {"partial_loads": "skip"}, 1900)
+
+
 def test_cancelled_row_is_no_part_of_its_load():
     assert read_costs(MOVES.replace("Rolling", "Void"), SPEC, **LOADS, **DELIVERED) == {"CHI-ATL": 1600}
 
@@ -182,6 +211,13 @@ def test_percentage_applies_to_the_charge_after_its_minimum():
     assert read_costs(text, SPEC, **options) == {"CHI-ATL": 780, "MEM-IND": 2100}
 
 
+def test_minimum_in_a_footer_is_an_error_if_it_raises_a_cost():
+    text = "lane,Miles,RPM\nCHI-ATL,180,2.50\nMinimum charge $650,,\n"
+    with pytest.raises(InvalidInputError, match="may state a minimum"):
+        read_costs(text, SPEC, cost_column="RPM")
+    assert read_costs(text.replace("180", "700"), SPEC, cost_column="RPM") == {"CHI-ATL": 1750}
+
+
 def test_minimum_distance_is_not_ignored():
     with pytest.raises(InvalidInputError, match="'min miles' may be a minimum"):
         read_costs(
@@ -199,9 +235,9 @@ def test_total_beside_its_mean_is_not_one_load(name):
 
 
 def test_total_that_grows_with_the_loads_is_not_one_load():
-    text = "lane,Loads,Revenue\nCHI-ATL,3,5700\nMEM-IND,1,900\n"
-    answer = {"value_meaning": "Revenue=total of Loads"}
-    check_answer(text, SPEC, {"cost_column": "Revenue"}, "total of several", answer, 1900)
+    text = "lane,Loads,Umsatz\nCHI-ATL,3,5700\nMEM-IND,1,900\nMEM-IND,2,1900\n"
+    answer = {"value_meaning": "Umsatz=total of Loads"}
+    check_answer(text, SPEC, MEAN | {"cost_column": "Umsatz"}, "total of several", answer, 1900)
 
 
 @pytest.mark.parametrize(
@@ -212,6 +248,8 @@ def test_total_that_grows_with_the_loads_is_not_one_load():
         "Note: results were truncated,,",
         "Showing 1-2 of 320 rows,,",
         "Page 1 of 4,,",
+        "... 348 more rows,,",
+        "Results are limited to the first 2 rows,,",
     ],
 )
 def test_export_that_lacks_rows_is_rejected(footer):
@@ -219,15 +257,21 @@ def test_export_that_lacks_rows_is_rejected(footer):
         read_costs(f"{LOAD_ROWS}{footer}\n", SPEC, **MEAN)
 
 
-def test_export_that_ends_at_its_row_limit_is_rejected():
+def test_title_that_states_a_share_of_the_rows_is_rejected():
     with pytest.raises(InvalidInputError, match="may lack some loads"):
-        read_costs(
-            "lane,cost\n" + "CHI-ATL,1900\n" * 1000 + "Only the first 1000 lines are shown,\n", SPEC, **MEAN
-        )
+        read_costs(f"Showing 2 of 350 loads,,\n{LOAD_ROWS}", SPEC, **MEAN)
 
 
 @pytest.mark.parametrize(
-    "footer", ["Total,,3800", "Average,,1900", "Page 4 of 4,,", "2 of 2 rows,,", "For internal use only,,"]
+    "footer",
+    [
+        "Total,,3800",
+        "Average,,1900",
+        "Page 4 of 4,,",
+        "2 of 2 rows,,",
+        "Period: January 1 to 31,,",
+        "For internal use only,,",
+    ],
 )
 def test_footer_of_a_complete_export_is_a_note(footer):
     assert read_costs(f"{LOAD_ROWS}{footer}\n", SPEC, **MEAN) == {"CHI-ATL": 1900}

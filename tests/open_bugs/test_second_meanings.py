@@ -50,7 +50,7 @@ def test_fractional_deduction_under_an_unknown_name_is_not_ignored(share):
 
 @parametrize_trigger("word", "omitted", "dropped", "only a preview asks about every footer")
 def test_export_whose_footer_admits_missing_rows_is_rejected(word):
-    assert read_first_cost(f"lane,cost\nSEA-PDX,1800\nSEA-PDX,2000\nSome rows were {word},\n") is None
+    assert read_first_cost(f"lane,cost\nSEA-PDX,1800\nSEA-PDX,2000\nSome loads were {word},\n") is None
 
 
 @parametrize_trigger("name", "void", "sandbox", "a database's descriptive columns have the same form")

@@ -22,6 +22,7 @@ from peermean.files.costs.vocabulary import (
     DEDUCTION_WORD,
     DESCRIPTIVE_FLAG_COLUMN,
     FLAT_UNIT,
+    PERCENTAGE_WORD,
     PIVOT_CAPTION,
     QUANTITY_UNIT,
     SCALE_WORD,
@@ -41,14 +42,14 @@ _MEASURE_COLUMN = re.compile(r"(?:.* )?(?:class|axles|kms|kilomet(?:er|re)s)")
 """These names end like a plural, but do not count loads."""
 _PER_LOAD_WORD = re.compile("per |/|rate|price|avg|average|mean")
 _SUM_COLUMN = re.compile(
-    rf"(?!.*(?:{_PER_LOAD_WORD.pattern})).*(?:\bsum|total|spend|gesamt|amount|paid|billed)"
+    rf"(?!.*(?:{_PER_LOAD_WORD.pattern})).*(?:\bsum|total|spend|gesamt|amount|paid|billed|revenue)"
 )
 _PERCENTAGE_COLUMN = re.compile(r"(?:\b(?:fuel|fsc|surcharge|tax|vat) ?)+")
 _FORMAT_UNIT = re.compile(
-    rf"%|(?:/ ?|\bper )(?!{FLAT_UNIT})(?:100 ?)?(?:{QUANTITY_UNIT.pattern})"
+    rf"(?:/ ?|\bper )(?!{FLAT_UNIT})(?:100 ?)?(?:{QUANTITY_UNIT.pattern})"
     rf"|{SCALE_WORD.pattern}|^cr$"
 )
-_MAX_PERCENTAGE, _MIN_RATE_TO_COUNT_RATIO = 50, 20
+_MAX_PERCENTAGE, _MIN_RATE_TO_COUNT_RATIO, _MIN_COMPARED_ROW_COUNT = 50, 20, 3
 
 
 class AmountColumnChecker:
@@ -123,7 +124,9 @@ class AmountColumnChecker:
             has_unit = other == index and (
                 _FORMAT_UNIT.search(suffix) or has_quantity_column(self._table, unit)
             )
-            if has_unit and self._options.unit_rates != "keep":
+            is_checked = self._options.unit_rates != "keep"
+            is_percentage = other == index and PERCENTAGE_WORD.search(suffix)
+            if (has_unit and is_checked) or (is_percentage and (is_checked or len(self._cost_indexes) > 1)):
                 yield f"displays {suffix[:40]!r} in row {row_number}; {hint}", conversions
 
     def _find_total_problems(self, rows: list[Values], index: int) -> Iterator[_Suspicion]:
@@ -213,6 +216,8 @@ class AmountColumnChecker:
             is_cubic_volume = name == "volume" and self._options.volume_source == "rows"
             is_count = is_count or self._is_unknown_count(rows, index)
             is_sum = _SUM_COLUMN.match(self._names[cost_index]) or self._grows_with(rows, cost_index, index)
+            if self._options.confirm_layout and name != "volume" and COUNT_COLUMN.fullmatch(name):
+                is_sum = is_sum or not _PER_LOAD_WORD.search(self._names[cost_index])
             is_named = is_count and not is_cubic_volume and is_sum
             if is_named and not any(is_product(multiples, other, index, cost_index) for other in others):
                 return index
@@ -224,7 +229,7 @@ class AmountColumnChecker:
             (row[cost_index], row[count_index]) for row in rows if min(row[cost_index], row[count_index]) > 0
         ]
         if (
-            len(pairs) < 2
+            len(pairs) < _MIN_COMPARED_ROW_COUNT
             or self._names[cost_index] == "cost"
             or _PER_LOAD_WORD.search(self._names[cost_index])
         ):

@@ -9,12 +9,12 @@ from collections.abc import Sequence
 from itertools import islice
 
 from peermean.files.costs.problems import create_meaning_answer, create_problem_error, list_conversion_answers
-from peermean.files.costs.vocabulary import FLAT_UNIT, QUANTITY_PATTERNS, SCALE_WORD
+from peermean.files.costs.vocabulary import FLAT_UNIT, MINIMUM_COLUMN, QUANTITY_PATTERNS, SCALE_WORD
 from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import MAX_QUOTED_LENGTH, Grid, normalize_column_name
 from peermean.files.readers.currencies import COMMON_CODES, find_currency_code, find_stated_currencies
-from peermean.files.readers.numbers import is_number
+from peermean.files.readers.numbers import is_number, parse_possible_values
 from peermean.files.readers.tables import SAMPLE_ROW_COUNT, Table
 
 CAPTION_COLUMN = "caption"
@@ -40,6 +40,7 @@ _LOAD_COUNT = re.compile(
 )
 """In a table with one row per lane, each cost may be that of so many loads. `Week 12 loads` is no count."""
 _PERCENTAGE = re.compile(r"(?<![0-9])(?<![0-9] )(?:%|\b(?:pct|per ?cent|percentage)\b)")
+_STATED_MINIMUM = re.compile(rf"{MINIMUM_COLUMN.pattern}\D{{0,30}}([0-9](?:[0-9.,]*[0-9])?)")
 _NEUTRAL_UNIT = re.compile(rf"(?:(?:per )?{FLAT_UNIT}|flat|in|net|q[1-4]|20\d\d|dollars?|\W)*")
 
 
@@ -86,6 +87,7 @@ class CaptionChecker:
         }
         self._checks_units = options.unit_rates != "keep" and not options.distance_column
         self._checks_load_counts = not options.has_loads
+        self._highest_minimum = 0.0, "", ""
 
     def check_titles(self) -> None:
         self._check_text("the sheet's name", self._table.grid.title or "")
@@ -134,9 +136,23 @@ class CaptionChecker:
         if not any(cost_texts.values()):
             self._check_text(location, " ".join(filter(None, texts))[:_MAX_LENGTH])
 
+    def check_minimum(self, lowest_cost: float) -> None:
+        """`lowest_cost` is the lowest product of a rate and its quantity."""
+        amount, location, text = self._highest_minimum
+        if lowest_cost < amount and not self._is_dismissed(text):
+            entry = f"{CAPTION_COLUMN}:{text}=count"
+            raise create_problem_error(
+                f"{location}: {text!r} may state a minimum that raises a cost, which must be in a column; "
+                f"add one and set minimum_column, or set value_meaning to {entry!r} if it does not",
+                [create_meaning_answer("The text does not describe the costs", entry)],
+            )
+
     def _check_text(self, location: str, text: str) -> None:
         self._check_currency(location, text, find_stated_currencies(text))
         normalized = normalize_column_name(text)
+        if match := _STATED_MINIMUM.search(normalized):
+            amount = float(max(parse_possible_values(match[1]), default=0))
+            self._highest_minimum = max(self._highest_minimum, (amount, location, text[:MAX_QUOTED_LENGTH]))
         if self._states_unit(text) or (self._checks_load_counts and _LOAD_COUNT.search(normalized)):
             self._reject_unit(location, text, self._cost_indexes[:1])
         if _PERCENTAGE.search(normalized):

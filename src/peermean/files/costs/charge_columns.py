@@ -17,7 +17,13 @@ from peermean.files.costs.problems import (
     list_conversion_answers,
     list_rate_answers,
 )
-from peermean.files.costs.vocabulary import DEDUCTION_WORD, FLAT_UNIT, QUANTITY_PATTERNS, UNIT_PATTERNS
+from peermean.files.costs.vocabulary import (
+    DEDUCTION_WORD,
+    FLAT_UNIT,
+    PERCENTAGE_WORD,
+    QUANTITY_PATTERNS,
+    UNIT_PATTERNS,
+)
 from peermean.files.meanings import Meaning, ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import (
@@ -33,8 +39,10 @@ from peermean.files.readers.cells import (
 from peermean.files.readers.numbers import (
     NumberFormatError,
     NumberParser,
+    has_currency,
     is_placeholder,
     parse_possible_values,
+    remove_percent_sign,
 )
 
 _DISTANCE_WORDS = {
@@ -52,7 +60,6 @@ _UNIT_WORD = rf"(?:{FLAT_UNIT}|mile|km|day|night|week|hour|stop|pallet|skid|piec
 _PER_SYNONYM = re.compile(rf"(?<=\w) (?:pro|je|par|por|za) |(?<!ship)(?<!lum)per(?={_UNIT_WORD})")
 _STATED_UNIT = re.compile(rf"\bper[ -]|(?:[$€£]|usd|cad|eur|gbp) ?/|/ ?{_UNIT_WORD}s?\b")
 """Any other slash in a column name may mean `or`, as in `Tolls/Fees`."""
-_PERCENTAGE_COLUMN = re.compile(r"%|\b(?:pct|percent|percentage)\b")
 _RATE_WORD = re.compile(r"/|satz|\b(?:per|rate|price|preis|daily|hourly|each)\b")
 _QUANTITY_COLUMN = re.compile(r"\b(?:qty|quantity|units|menge|anzahl|quantité|cantidad)\b")
 _PLAIN_RATE_COLUMN = re.compile("(?:sales )?(?:rate|price)")
@@ -109,7 +116,7 @@ class ChargeColumns:
         self._cost_indexes = source.cost_indexes
         self._minimum_index = table.get_index(options.minimum_column) if options.minimum_column else None
         self.percentage_indexes = {
-            source.cost_indexes[position]
+            source.cost_indexes[position]: self._find_column(meaning.quantity_column)
             for position, meaning in self._conversions.items()
             if meaning.quantity_column and meaning.factor == Decimal("0.01")
         }
@@ -227,6 +234,12 @@ class ChargeColumns:
         if index is None or any(pattern.search(self._table.names[index]) for pattern in other_words):
             return None
         return Meaning("per", self._table.header.get_reference(index))
+
+    def read_percentage(self, index: int, cell: Cell) -> Cell:
+        """Return the number in a column with the meaning `per 100`. A share of a cost has no currency."""
+        if has_currency(cell) and not set(self.percentage_indexes[index]).isdisjoint(self._cost_indexes):
+            raise NumberFormatError("has a currency, but value_meaning makes it a percentage")
+        return remove_percent_sign(cell)
 
     def parse_minimum(self, cells: Sequence[Cell], parser: NumberParser) -> Decimal | None:
         cell = "" if self._minimum_index is None else cells[self._minimum_index]
@@ -411,7 +424,7 @@ def _check_added_columns(names: list[str], columns: list[str], options: ReadOpti
     stating_columns = (
         column
         for column, name in zip(columns, names, strict=True)
-        if _find_stated_unit(name) or _PERCENTAGE_COLUMN.search(name)
+        if _find_stated_unit(name) or PERCENTAGE_WORD.search(name)
     )
     column = next(stating_columns, columns[0])
     problem = (
@@ -420,7 +433,7 @@ def _check_added_columns(names: list[str], columns: list[str], options: ReadOpti
         f"{f'{column}=per 100 COLUMN'!r} for a percentage such as 20"
     )
     rate_units = {unit if is_unit_rate(unit) else None for unit in map(_find_unit, names)}
-    if len(rate_units) > 1 or any(map(_PERCENTAGE_COLUMN.search, names)):
+    if len(rate_units) > 1 or any(map(PERCENTAGE_WORD.search, names)):
         raise create_problem_error(problem, list_rate_answers(column), column)
     if options.unit_rates != "keep" and len(set(map(_find_stated_unit, names))) > 1:
         problem += ". Or give amounts in all of them, or set unit_rates to keep if they are"

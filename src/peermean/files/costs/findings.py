@@ -69,11 +69,6 @@ class Findings:
             hint = f"If no unread column affects costs, set confirm_layout to {self._unconfirmed_code}"
             self.add_error(f"{message}. {hint}", answers, column)
 
-    def add_removed_row(self, lane_index: int | None, load_id: str, row: RemovedRow) -> None:
-        """Of several rows of one load, one that cannot repeat the load's total is kept."""
-        if self.removed_rows.setdefault((lane_index, load_id), row).possible_total != row.possible_total:
-            self.removed_rows[lane_index, load_id] = row._replace(possible_total=None)
-
     def reject_records(
         self, records: Sequence[Record], lane: str, problem: str, answers: Sequence[Answer] = ()
     ) -> None:

@@ -10,19 +10,26 @@ from peermean.files.costs.problems import create_meaning_answer
 from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import MAX_QUOTED_LENGTH, Cell
+from peermean.files.readers.dates import LOAD_YEARS
 from peermean.files.readers.numbers import parse_possible_values
+from peermean.files.readers.tables import Table
 
 _COLUMN = "footer"
 _KEY_WORD_COUNT = 3
 """The first words identify a footer, because the later ones may change with each export."""
 _WORD = re.compile(r"[^\W\d_]+")
-_COUNT = re.compile(r"(?<![\w$€£.,:/#-])[0-9]{1,3}(?:,?[0-9]{3})*(?![\w%:/-]|[.,][0-9])")
-_SHARE = re.compile(r"(?<![\w$€£.,:/#])(?:[0-9]+ ?- ?)?([0-9][0-9,]{0,8}) [^\W\d]{2,3} ([0-9][0-9,]{0,8})\b")
+_ROW_WORD = re.compile(r"\b(?:rows|records)\b", re.I)
+_COUNT = re.compile(rf"(?<![\w.,])([0-9][0-9,]{{0,8}}) (?:\w+ )?{_ROW_WORD.pattern}", re.I)
+_SHARE = re.compile(r"(?<![\w$€£.,:/#])([0-9][0-9,]{0,8}) (?:\w+ )?of ([0-9][0-9,]{0,8})\b", re.I)
 """As in `1-50 of 320` and `Page 1 of 3`."""
 _OMISSION = re.compile("omit|truncat", re.I)
 _TOTAL_TOLERANCE = Decimal("0.002")
-_MIN_ROW_LIMIT = 100
 _MAX_FOOTER_COUNT = 20
+
+
+def _states_share(text: str) -> bool:
+    shares = ([int(number.replace(",", "")) for number in pair] for pair in _SHARE.findall(text))
+    return any(part < whole and whole not in LOAD_YEARS for part, whole in shares)
 
 
 class FooterChecker:
@@ -31,9 +38,17 @@ class FooterChecker:
     def __init__(self, options: ReadOptions) -> None:
         self._options, self._meanings = options, ValueMeanings(options.value_meanings)
         self._footers: list[tuple[int, str, bool]] = []
+        self._titles: list[tuple[int, str]] = []
         self._last_data_row_count = self._data_row_count = 0
         self._total_rows: set[tuple[int, int]] = set()
         self._highest_total = Decimal(0), 0
+
+    def add_titles(self, table: Table) -> None:
+        """A title may state a share of the rows. One with a page number starts a report with more pages."""
+        for row_number, cells in table.read_title_rows():
+            text = " ".join(map(str, filter(None, cells)))[:1000]
+            if _states_share(text) and "page" not in text.lower():
+                self._titles.append((row_number, text))
 
     def add_data_row(self) -> None:
         self._data_row_count += 1
@@ -62,6 +77,9 @@ class FooterChecker:
                     f"the total {total.normalize():f} exceeds the sum {row_sum.normalize():f} of all rows"
                 )
                 self._report_footer(row_number, problem, "total", findings)
+        for row_number, text in self._titles:
+            key = " ".join(_WORD.findall(text)[:_KEY_WORD_COUNT])
+            self._report_footer(row_number, f"the title is {text[:MAX_QUOTED_LENGTH]!r}", key, findings)
         if self._last_data_row_count == self._data_row_count:
             for row_number, text, is_report_line in self._footers:
                 words = _WORD.findall(text)
@@ -73,11 +91,11 @@ class FooterChecker:
                     self._report_footer(row_number, problem, " ".join(words[:_KEY_WORD_COUNT]), findings)
 
     def _states_omission(self, text: str) -> bool:
-        """A sentence with the number of rows states a limit if that number is round."""
-        shares = [[int(number.replace(",", "")) for number in pair] for pair in _SHARE.findall(text)]
-        counts = {int(number.replace(",", "")) for number in _COUNT.findall(text)}
-        is_limit = self._data_row_count in counts and self._data_row_count % _MIN_ROW_LIMIT == 0
-        return is_limit or any(part < whole for part, whole in shares) or bool(_OMISSION.search(text))
+        """Whether `text` is a sentence about the rows, or gives another number of them than the file has."""
+        counts = [int(number.replace(",", "")) for number in _COUNT.findall(text)]
+        has_other_count = bool(counts) and all(abs(count - self._data_row_count) > 1 for count in counts)
+        is_sentence = len(_WORD.findall(text)) > _KEY_WORD_COUNT and _ROW_WORD.search(text)
+        return bool(has_other_count or is_sentence or _OMISSION.search(text)) or _states_share(text)
 
     def _sum_rows(self, sources: Sequence[CostTable]) -> Decimal:
         """Return the highest possible sum of the first cost column, with the rows that are not selected."""

@@ -1,7 +1,8 @@
 """Turns the headings between a table's rows into labels of the rows below them.
 
 An unknown heading needs a meaning if a lane is under several, or if another one is a status or a charge. That
-is not so if it repeats a cell of its rows, is a date, or is the value of a descriptive column.
+is not so if it repeats a cell of its rows, is a date of the period, or is the value of a descriptive
+column.
 """
 
 import re
@@ -12,6 +13,7 @@ from functools import cache
 
 from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.findings import Findings
+from peermean.files.costs.load_dates import find_period_range, is_outside_period
 from peermean.files.costs.problems import create_meaning_answer
 from peermean.files.costs.totals import Run, is_sum
 from peermean.files.costs.vocabulary import VOID_WORD, classify_column, classify_value
@@ -57,7 +59,8 @@ def _classify_heading(text: str, role: str) -> str | None:
 class Headings:
     """Takes the rows in file order. `labels` are those of the latest data row."""
 
-    def __init__(self, source: CostTable, options: ReadOptions, meanings: ValueMeanings) -> None:
+    def __init__(self, source: CostTable, options: ReadOptions, meanings: ValueMeanings, period: str) -> None:
+        self._dates = None if options.date_column else find_period_range(period)
         self._source, self._options, self._meanings = source, options, meanings
         self._get_label = cache(self._create_label)
         rows = ([str(cell).strip() for cell in cells] for _, cells in source.table.read_title_rows())
@@ -172,8 +175,11 @@ class Headings:
             or _PERIOD.fullmatch(text.lower())
             or (lane_index is not None and self._source.lanes.is_name_part(text, lane_index))
         )
-        if (kind == "surcharge" and not self._options.load_column) or (
-            not kind and _INACTIVE_WORD.search(text)
+        is_outside = self._dates is not None and is_outside_period(text, self._dates)
+        if (
+            is_outside
+            or (kind == "surcharge" and not self._options.load_column)
+            or (not kind and _INACTIVE_WORD.search(text))
         ):
             kind = "possible_void"
         return self._get_label(text, kind or ("count" if is_descriptive else None))

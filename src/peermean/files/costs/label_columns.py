@@ -20,6 +20,7 @@ from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Label, normalize_column_name
 from peermean.files.readers.currencies import find_stated_currencies
+from peermean.files.readers.headers import Header
 from peermean.files.readers.numbers import is_number, is_placeholder
 from peermean.files.readers.tables import Table
 
@@ -33,9 +34,13 @@ _WEIGHT_UNIT = re.compile("(?:lb|kg|pound)s?")
 
 
 def split_column_name(table: Table, index: int) -> str:
+    return split_header_name(table.header, index)
+
+
+def split_header_name(header: Header, index: int) -> str:
     """Return the name with spaces between its words, as `rate per truck day` for `RatePerTruckDay`."""
-    name = table.names[index]
-    for text in (str(cells[index]) for cells in table.header.rows if index < len(cells)):
+    name = header.names[index]
+    for text in (str(cells[index]) for cells in header.rows if index < len(cells)):
         name = name.replace(normalize_column_name(text), normalize_column_name(_WORD_BOUNDARY.sub(" ", text)))
     return name[:200]
 

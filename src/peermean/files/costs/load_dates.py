@@ -1,5 +1,6 @@
 """Detects rows from outside the session's period in a file that is read without `date_column`."""
 
+import calendar
 import re
 from collections.abc import Iterable, Sequence
 from datetime import date
@@ -12,7 +13,7 @@ from peermean.files.costs.validity import VALIDITY_COLUMN, parse_limit
 from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Record
-from peermean.files.readers.dates import LOAD_YEARS, parse_month, parse_possible_dates
+from peermean.files.readers.dates import LOAD_YEARS, parse_possible_dates
 from peermean.files.readers.numbers import is_number, is_placeholder
 from peermean.files.readers.tables import Table
 from peermean.statistics.periods import parse_period
@@ -20,9 +21,11 @@ from peermean.statistics.periods import parse_period
 DateRange = tuple[date, date]
 
 _TIME_OF_DAY = re.compile(r"[ T][0-9]{1,2}:.*")
-_TRIP_LIMIT_COLUMN = re.compile(r"(?:start|end)(?: (?:date|dt))?")
+_TRIP_LIMIT_COLUMN = re.compile(r"(?:start|end|from|to)(?: (?:date|dt))?")
+_COMPACT_MONTH = re.compile("(20[0-9]{2})([01][0-9])")
+_MONTH_NAMES = {name.lower() for name in (*calendar.month_name[1:], *calendar.month_abbr[1:])}
 _MAX_TESTED_COUNT = 20
-_MAX_TRANSIT_DAYS = 14
+_MAX_LEAD_DAYS = 14
 _MAX_NUMERIC_DATE_DISTANCE_DAYS = 400
 """A number is a date by its value alone only near the period. Other numbers are IDs or ZIP codes."""
 
@@ -45,24 +48,35 @@ def has_dates(name: str, texts: Iterable[str], dates: DateRange) -> bool:
     return 2 * sum(_is_date(name, text, dates) for text in values) > len(values)
 
 
+def is_outside_period(text: str, dates: DateRange) -> bool:
+    distances = _count_days_outside(text, dates)
+    return bool(distances) and all(distances)
+
+
 def _is_date(name: str, text: str, dates: DateRange) -> bool:
+    distances = _count_days_outside(text, dates)
     if not is_number(text):
-        return bool(parse_possible_dates(text) or parse_month(text))
-    days = parse_possible_dates(text)
-    is_near = bool(days) and abs((days[0] - dates[0]).days) < _MAX_NUMERIC_DATE_DISTANCE_DAYS
-    return bool(days) and ("date" in name or (is_near and text.isdigit() and len(text) >= len("20270131")))
+        return bool(distances or parse_possible_dates(text))
+    is_compact = text.isdigit() and len(text) >= len("202701")
+    is_near = bool(distances) and abs(distances[0]) < _MAX_NUMERIC_DATE_DISTANCE_DAYS
+    return bool(distances) and ("date" in name or (is_compact and is_near))
+
+
+def _parse_span(text: str, dates: DateRange) -> DateRange | None:
+    """Return the days of a month, quarter or week. A month without a year is in that of `dates`."""
+    if text.lower() in _MONTH_NAMES:
+        text = f"{text} {dates[0].year}"
+    elif match := _COMPACT_MONTH.fullmatch(text):
+        text = "-".join(match.groups())
+    return None if text.isdigit() or parse_possible_dates(text) else find_period_range(text)
 
 
 def _count_days_outside(text: str, dates: DateRange) -> list[int]:
-    """Return the distance from `dates` with the month first and with the day first."""
-    starts, ends = (
-        (parse_limit(text, False), parse_limit(text, True))
-        if parse_month(text)
-        else (parse_possible_dates(text),) * 2
-    )
+    """Return the distance from `dates`, negative before them, with the month first and with the day first."""
+    spans = [(day, day) for day in parse_possible_dates(text)] or filter(None, [_parse_span(text, dates)])
     distances = [
-        max((start - dates[1]).days, (dates[0] - end).days, 0)
-        for start, end in zip(starts, ends, strict=True)
+        max((start - dates[1]).days, 0) + min((end - dates[0]).days, 0)
+        for start, end in spans
         if start.year in LOAD_YEARS
     ]
     return [distances[0], distances[-1]] if distances else []
@@ -71,8 +85,8 @@ def _count_days_outside(text: str, dates: DateRange) -> list[int]:
 class LoadDateChecker:
     """A file passes if one column shows that it was exported for the period.
 
-    That column has several dates, all within the period. It must precede each column with distant dates, as
-    a ship date precedes a due date.
+    That column has several dates, all within the period. A column to its right may then have later dates, as
+    those of a delivery or a payment, or slightly earlier ones, as those of an order.
     """
 
     def __init__(
@@ -118,13 +132,13 @@ class LoadDateChecker:
             if distances and not any(distances.values()) and len(distances) >= min(2, self._record_count)
         ]
         for index, distances in columns.items():
-            text = max(distances, key=distances.__getitem__, default="")
+            text = max(distances, key=lambda item: abs(distances[item]), default="")
             if not distances.get(text):
                 continue
-            is_near = distances[text] <= _MAX_TRANSIT_DAYS
+            is_recent = min(distances.values()) >= -_MAX_LEAD_DAYS
             # One day on all rows is that of an export, or the issue of a rate sheet.
-            is_constant = len(distances) == 1 < self._record_count and not parse_month(text)
-            if inside_indexes and (inside_indexes[0] < index or is_near or is_constant):
+            is_constant = len(distances) == 1 < self._record_count and bool(parse_possible_dates(text))
+            if inside_indexes and ((inside_indexes[0] < index and is_recent) or is_constant):
                 continue
             if not is_constant or self._has_loads:
                 self._report_row(index, text, columns, findings)
@@ -139,7 +153,7 @@ class LoadDateChecker:
             if (distances := _count_days_outside(text, self._dates))
             and not self._meanings.find_column_meaning(name, text)
         }
-        order = min((0, 1), key=lambda order: sum(distances[order] for distances in readings.values()))
+        order = min((0, 1), key=lambda order: sum(abs(distances[order]) for distances in readings.values()))
         return {text: distances[order] for text, distances in readings.items()}
 
     def _report_row(
@@ -149,13 +163,13 @@ class LoadDateChecker:
         for other, distances in columns.items():
             column, reference = self._table.get_name(other), self._table.header.get_reference(other)
             label = f"Read only the rows of {self._period}, by column {column!r}"
-            if not any(map(parse_month, distances)):
+            if all(map(parse_possible_dates, distances)):
                 answers.append(Answer(label, list_date_options(reference, self._period, self._dates)))
             elif months := [month for month, distance in distances.items() if not distance]:
                 pairs = [(("filter_column", reference), ("filter_value", month)) for month in months]
                 answers.append(Answer(label, tuple(pair for item in pairs for pair in item)))
         label = f"Column {name!r} does not tell when a load ran"
-        option = "filter_column and filter_value" if parse_month(text) else "date_column"
+        option = "date_column" if parse_possible_dates(text) else "filter_column and filter_value"
         findings.add_error(
             f"row {self._rows[index][text]}: {text!r} in column {name!r} is outside period {self._period!r}; "
             f"set {option} to read only the period's rows, or value_meaning to {f'{name}:*=count'!r} if the "

@@ -22,7 +22,7 @@ from peermean.files.costs.headings import Headings, is_group_name
 from peermean.files.costs.load_dates import LoadDateChecker
 from peermean.files.costs.load_numbers import LineNumberChecker, NumberSeriesChecker
 from peermean.files.costs.load_versions import find_replaced_rows
-from peermean.files.costs.partial_loads import RemovedRowCollector
+from peermean.files.costs.partial_loads import HIDDEN, OUTSIDE_DATES, RemovedRowCollector
 from peermean.files.costs.side_tables import SideTableChecker
 from peermean.files.costs.validity import ValidityChecker
 from peermean.files.meanings import ValueMeanings
@@ -43,7 +43,6 @@ from peermean.files.readers.numbers import (
     NumberParser,
     is_number,
     is_placeholder,
-    remove_percent_sign,
 )
 from peermean.statistics.spec import SessionSpec
 
@@ -95,11 +94,11 @@ class RecordReader:
         self.series = NumberSeriesChecker(source, number_index, options, meanings)
         self._currencies = CurrencyColumns(table, source.cost_indexes, meanings)
         self.captions = CaptionChecker(table, source.cost_indexes, spec.currency, options)
-        self._headings = Headings(source, options, meanings)
+        self._headings = Headings(source, options, meanings, spec.period)
         self._amounts = AmountColumnChecker(source, spec, options, meanings, self._charges)
         self._validity = ValidityChecker(table, options, meanings, spec.period)
         self._dates = LoadDateChecker(table, self._charges.load_index, options, meanings, spec.period)
-        self._removed_rows = RemovedRowCollector(source, self._charges, spec, options, findings)
+        self.removed_rows = RemovedRowCollector(source, self._charges, spec, options, findings)
         self._replaced_rows = find_replaced_rows(source, options)
         self._footers = footers
         self._other_header_error: str | None = None
@@ -123,6 +122,7 @@ class RecordReader:
                     "or set hidden_cells to keep"
                 )
         self.captions.check_titles()
+        self._footers.add_titles(self._table)
         self._is_first_table = not self._findings.last_row_number
         for row_number, cells in self._table.grid.read_rows():
             check_quoting(self._table, row_number, cells, self._lanes)
@@ -137,6 +137,7 @@ class RecordReader:
                 self._handle_unknown_lane(row_number, cells)
         if not self._spec.needs_curves:
             self._amounts.report_suspects(self._findings)
+            self.captions.check_minimum(self._amounts.unread.lowest_computed_cost)
             self._headings.report_suspects(self._findings)
             self.series.report_suspects(self._records, self._findings)
             self._validity.report_suspects(self._findings)
@@ -211,7 +212,7 @@ class RecordReader:
             index = self.filter.find_mismatch(texts)
             self._findings.filter_row(row_number, texts, f"{self._table.get_name(index)} is not selected")
             if is_load_row:
-                self._removed_rows.add_row(row_number, lane_index, texts, "which a filter removes", index)
+                self.removed_rows.add_row(row_number, lane_index, texts, self._load_id, index)
             return False
         label = totals.find_total_label([texts[index] for index in self._label_indexes])
         try:
@@ -229,7 +230,7 @@ class RecordReader:
         if row_number in self._hidden.row_numbers and self._options.hidden_cells == "skip":
             self._findings.skip_row(row_number, row, "a hidden row")
             if is_load_row:
-                self._removed_rows.add_row(row_number, lane_index, texts, "which is hidden")
+                self.removed_rows.add_row(row_number, lane_index, texts, self._load_id, HIDDEN)
             return True
         if not label and (lane_index is not None or (load_id and not any(lane_texts))):
             self._amounts.add_row(row_number, cells, texts)
@@ -276,7 +277,7 @@ class RecordReader:
         is_foreign = lane_index is None and (has_lane or any(map(_PAYMENT.fullmatch, texts)))
         is_hidden = row_number in self._hidden.row_numbers and self._options.hidden_cells == "skip"
         if not (is_foreign or is_hidden):
-            self._removed_rows.add_row_outside_dates(row_number, lane_index, texts, self._load_id, has_lane)
+            self.removed_rows.add_row(row_number, lane_index, texts, self._load_id, OUTSIDE_DATES)
 
     def _reject_missing_result(self, row_number: int, cells: Sequence[Cell], indexes: Iterable[int]) -> bool:
         """Return True, after adding an error, if a row with a cost has an uncalculated cell at `indexes`."""
@@ -381,8 +382,8 @@ class RecordReader:
                 is_omitted = is_omitted and (bool(values) or self._charges.is_credit_row(cells))
                 if values and not is_omitted and is_merged_copy(cell):
                     raise NumberFormatError("is in a merged cell; give each row its own value")
-                if index in self._charges.percentage_indexes:
-                    cell = remove_percent_sign(cell)
+                if not is_omitted and index in self._charges.percentage_indexes:
+                    cell = self._charges.read_percentage(index, cell)
                 values.append(Decimal(0) if is_omitted else self._parser.parse_cell(cell, currency))
         except NumberFormatError as error:
             self._findings.add_error(
@@ -456,7 +457,7 @@ class RecordReader:
         self._dates.add_record(record, texts)
         self._amounts.unread.add_record(record, cells, self._spec.lanes[lane_index])
         if "skip" in marks.kinds:
-            self._removed_rows.add_skipped_record(lane_index, record)
+            self.removed_rows.add_skipped_record(lane_index, record)
         self._line_numbers.add_record(lane_index, record, texts)
         self._records.setdefault(lane_index, []).append(record)
         if self._table.delimiter == ",":

@@ -231,6 +231,9 @@ def _read_records(
         check_rows_above_header(source, findings)
         reader.read_rows()
         findings.date_counts.update(reader.filter.date_counts)
+    for source, reader in zip(file.tables, readers, strict=True):
+        findings.sheet = source.table.grid.title if len(readers) > 1 else None
+        reader.removed_rows.collect_rows(records)
     findings.sheet = None
     footers.report_suspects(file.tables, findings)
     for grid in file.unread_worksheets:

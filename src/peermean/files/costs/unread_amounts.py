@@ -1,5 +1,6 @@
 """Accounts for the unread columns of numbers, which may hold a charge, a minimum, a credit or a code."""
 
+import math
 import re
 from collections.abc import Sequence
 from statistics import median
@@ -11,10 +12,12 @@ from peermean.files.costs.findings import Findings
 from peermean.files.costs.load_numbers import INVOICE_COLUMN, LOAD_COLUMN
 from peermean.files.costs.matrices import COST_WORD, OTHER_QUANTITY
 from peermean.files.costs.problems import Answer, create_dismissal, create_meaning_answer
+from peermean.files.costs.validity import parse_limit
 from peermean.files.costs.vocabulary import (
     COUNT_COLUMN,
     DEDUCTION_WORD,
     DESCRIPTIVE_FLAG_COLUMN,
+    MINIMUM_COLUMN,
     QUANTITY_UNIT,
     TOTAL_COLUMN,
     classify_column,
@@ -39,14 +42,15 @@ _CREDIT_COLUMN = re.compile(
     r"(?!.*(?:limit|terms|days|score|\bno\b|number|#))"
     rf"(?:.*(?:{DEDUCTION_WORD.pattern}|credited|adjust|revers|writ+en?.?off)|cr\b)"
 )
-_IDENTIFIER_COLUMN = re.compile(r"#|\b(?:id|n[or]|num|number|ref|row|pos|rank)\b")
-_MEASURE_COLUMN = re.compile(r"\b(?:min|max|length|deadhead|fees?|margin|revenue|profit|balance)\b")
-MINIMUM_COLUMN = re.compile(r"\bmin(?:im|dest|\b)")
+_IDENTIFIER_COLUMN = re.compile(r"#|\b(?:id|n[or]|num|number|ref|row|pos|rank|length|deadhead)\b")
+_MEASURE_COLUMN = re.compile(r"\b(?:min|max|fees?|margin|revenue|profit|balance)\b")
+_DIGITS = re.compile("[0-9]+")
 _CENTS = re.compile(r"[.,][0-9]{2}$")
 _RATIO = re.compile(r"0[.,][0-9]{3,}$")
 _MAX_CODE_COUNT = 8
 _MIN_CHARGE_SHARE = 0.01
 """Smaller numbers under an unknown name, relative to the cost, are counts or ratios."""
+_MAX_PRICE_RATIO = 4
 _MIN_RANGE_TO_RATE_RATIO = 100
 
 
@@ -72,6 +76,18 @@ def names_quantity(name: str) -> bool:
     is_measure = any(pattern.search(name) for pattern in patterns) or classify_column(name) != "other"
     is_number = any(pattern.fullmatch(name) for pattern in (COUNT_COLUMN, LOAD_COLUMN, INVOICE_COLUMN))
     return is_number or (is_measure and not (COST_WORD.search(name) and classify_column(name) != "type"))
+
+
+def _are_alternatives(name: str, other: str) -> bool:
+    """Whether two columns have the same amount for different cases, such as kinds of equipment or months."""
+    are_cases = all(
+        parse_limit(text, False) or classify_value(text, "other") == "neutral" for text in (name, other)
+    )
+    return (
+        are_cases
+        or name.split()[-1:] == other.split()[-1:]
+        or _DIGITS.sub("", name) == _DIGITS.sub("", other) != "column "
+    )
 
 
 class UnreadAmountChecker:
@@ -103,7 +119,9 @@ class UnreadAmountChecker:
         }
         # A minimum beside a maximum is the end of a range, as in a template or in statistics.
         range_names = {
-            name for name in names.values() if "min" in name and name.replace("min", "max") in names.values()
+            name
+            for name in names.values()
+            if "min" in name and name.replace("min", "max") in names.values() and not COST_WORD.search(name)
         }
         range_names |= {name.replace("min", "max") for name in range_names}
         self._code_indexes = {
@@ -130,6 +148,7 @@ class UnreadAmountChecker:
         """By column, the first row whose number may be a minimum above its cost."""
         self._exceeded_indexes: set[int] = set()
         self._rate_count = 0
+        self.lowest_computed_cost = math.inf
 
     def add_row(self, row_number: int, texts: Sequence[str], has_cost: bool) -> None:
         for index, examples in self._examples.items():
@@ -153,7 +172,9 @@ class UnreadAmountChecker:
             return
         distance = float(record.distance or 1) if is_rate and is_computed else 1
         cost = float(record.cost_parts[0] if record.cost_parts else record.cost) * distance
-        self._rate_count += bool(is_computed)
+        if is_computed and cost > 0:
+            self._rate_count += 1
+            self.lowest_computed_cost = min(self.lowest_computed_cost, cost)
         is_sampled = is_computed and self._rate_count <= SAMPLE_ROW_COUNT
         for index in (*self._minimum_indexes, *(self._amount_indexes if is_sampled else ())):
             value = parse_value(cells[index])
@@ -230,9 +251,13 @@ class UnreadAmountChecker:
         if size < 0.5:
             is_count = not COST_WORD.search(name) and not any(map(has_currency, texts))
             return size >= _MIN_CHARGE_SHARE or not is_count
-        cost_word = self._names[cost_index].split()[-1:]
-        is_alternative = name.split()[-1:] == cost_word and not TOTAL_COLUMN.fullmatch(name)
-        return bool(COST_WORD.search(name)) and not is_alternative
+        cost_name = self._names[cost_index]
+        if TOTAL_COLUMN.match(name) and not TOTAL_COLUMN.match(cost_name):
+            return True
+        if _are_alternatives(name, cost_name):
+            return False
+        is_whole = size >= 1 and (is_total or cost_name == "cost")  # The other column is a price.
+        return bool(COST_WORD.search(name)) or (size <= _MAX_PRICE_RATIO and not is_whole)
 
     def _find_unexplained_row(self, index: int, numbers: dict[tuple[str, bool], float]) -> int | None:
         """Return a row whose number in the unread column `index` may be a credit or a code."""

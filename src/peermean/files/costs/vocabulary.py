@@ -42,6 +42,8 @@ PIVOT_CAPTION = re.compile(
     r" (?:of|von|de) (?P<field>.+)"
 )
 """A spreadsheet's name for the values of a pivot table. Their default is the sum over all loads."""
+PERCENTAGE_WORD = re.compile(r"%|\b(?:pct|percent|percentage)\b")
+MINIMUM_COLUMN = re.compile(r"\bmin(?:im|dest|\b)")
 COUNT_COLUMN = re.compile(
     rf"(?:.*[ #])?(?:loads|trips|shipments|moves)|volume|n|count\b.*|(?:{FLAT_UNIT}|order|invoice) count"
     r"|anzahl"

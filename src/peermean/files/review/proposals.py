@@ -8,14 +8,15 @@ from statistics import median
 from peermean.files.costs.charge_columns import names_unit_rate
 from peermean.files.costs.column_sample import parse_value
 from peermean.files.costs.cost_tables import END_WORDS
+from peermean.files.costs.label_columns import split_header_name
 from peermean.files.costs.lanes import LaneMatcher
 from peermean.files.costs.load_dates import find_period_range, list_date_options
 from peermean.files.costs.load_numbers import LOAD_COLUMN
 from peermean.files.costs.loads import is_load_number
 from peermean.files.costs.matrices import COST_WORD
-from peermean.files.costs.unread_amounts import MINIMUM_COLUMN, names_charge, names_quantity
+from peermean.files.costs.unread_amounts import names_charge, names_quantity
 from peermean.files.costs.validity import VALIDITY_COLUMN
-from peermean.files.costs.vocabulary import COUNT_COLUMN
+from peermean.files.costs.vocabulary import COUNT_COLUMN, MINIMUM_COLUMN
 from peermean.files.layouts import OptionValues
 from peermean.files.readers.cells import normalize_column_name
 from peermean.files.readers.dates import parse_possible_dates
@@ -119,7 +120,7 @@ def propose_row_options(sample: TableSample, spec: SessionSpec) -> OptionValues:
     date_indexes = [
         index
         for index in sample.date_indexes
-        if not VALIDITY_COLUMN.fullmatch(sample.get_name(index))
+        if not VALIDITY_COLUMN.fullmatch(split_header_name(sample.header, index))
         and len({day for text in sample.columns[index] for day in parse_possible_dates(text)[:1]}) > 1
     ]
     load_index = find_load_index(sample)
