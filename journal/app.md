@@ -56,7 +56,7 @@ A pass's minimum was three quarters of all first inputs, and only full members c
 
 The specification of a pass is a format, so the rule follows the protocol version of the first pass. A session that has stopped under protocol 6 stays stopped.
 
-The organizer's turnout poll omits light members. Asking their holders would end a pass early only if all of their apps ran, so a pass with light members simply lasts `pass_seconds`.
+The first version let a pass with light members last `pass_seconds`, because the turnout poll omits them. With the 600 s of an existing test, one laptop that was off then delayed every pass by 10 minutes. The organizer now asks their holders once the full members have answered, and stops at the first missing answer. It waits 25 s for any light member, and longer only for one that has answered the previous later pass. With 4 running apps beside 10 nodes, two later passes then took 5.4 s together.
 
 ## Earlier results
 

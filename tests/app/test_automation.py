@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -116,12 +117,14 @@ def test_restored_directory_pauses_its_rule_until_the_owner_submits(cluster, tmp
         wait_for_cost(app, open_session(cluster, "paused", period="2"), 320)
 
 
-def test_profit_session_counts_the_running_app_in_every_pass(cluster):
-    """Over a quarter of the first pass's inputs are of light members, and only one of those runs its app."""
+def test_profit_session_counts_the_running_apps_in_every_pass(cluster):
+    """Over a quarter of the inputs are of light members. A pass ends once their apps have answered."""
     market = FleetMarket(NODE_COUNT + LIGHT_COUNT, 20, 1.0, 1)
-    spec = market.create_spec("2027-01", Objective("profit", pass_count=3, pass_seconds=20))
+    spec = market.create_spec("2027-01", Objective("profit", pass_count=3, pass_seconds=600))
     members = [*cluster.nodes, *cluster.light_members]
-    with cluster.nodes[0].create_client() as organizer, run_app(members[-1].config_file):
+    with cluster.nodes[0].create_client() as organizer, ExitStack() as apps:
+        for member in cluster.light_members:
+            apps.enter_context(run_app(member.config_file))
         session_id = organizer.create_session(spec)
         for index, member in enumerate(members):
             with Client.from_config(member.config_file) as client:
@@ -129,9 +132,7 @@ def test_profit_session_counts_the_running_app_in_every_pass(cluster):
                 client.submit_file(session_id, market.create_file(index))
         organizer.close_session(session_id)
         report = organizer.wait_for_prices(session_id, 240)
-        node_names = [node.name for node in cluster.nodes]
-        assert (report.status, len(report.passes[0].counted)) == ("done", len(members))
-        assert [item.counted for item in report.passes[1:]] == [[*node_names, members[-1].name]] * 2
+        assert (report.status, [len(item.counted) for item in report.passes]) == ("done", [len(members)] * 3)
         with Client.from_config(members[-1].config_file) as client:
             assert client.wait_for_prices(session_id, 60) == report
     output = run_command(

@@ -100,8 +100,8 @@ def test_automatic_action_that_always_fails_after_a_write_is_suspended_and_other
             automation = Automation(
                 mock.Mock(standing_submissions=()), engines, *(mock.Mock() for _ in range(5))
             )
-            await automation._run_action("failing", submit_half(store))
-            await automation._run_action("other", other_action())
+            await automation.run_action("failing", submit_half(store))
+            await automation.run_action("other", other_action())
             return store.is_stopped, other_action.await_count
 
     outcomes = [asyncio.run(run_actions()) for _ in range(MAX_ABORT_COUNT + 1)]

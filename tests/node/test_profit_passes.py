@@ -180,7 +180,9 @@ def test_pass_that_differs_from_the_derived_one_is_not_answered(clients):
     with pytest.raises(InvalidInputError, match="no header row"):
         clients[1].submit_file(session_id, b"lane,cost,volume\nM00-M01,1000,3")
     names = tuple(client.get_node().name for client in clients)
-    search = PriceSearch(spec, (session_id,), MEMBER_COUNT, names, 9, *[np.zeros(0)] * 3, (np.zeros(0),))
+    search = PriceSearch(
+        spec, (session_id,), MEMBER_COUNT, names, names, 9, *[np.zeros(0)] * 3, (np.zeros(0),)
+    )
     forged_id = clients[0].create_session(replace(search.create_pass_spec(), noise=0.0))
     clients[0].close_session(session_id)
     first_pass = clients[1].wait_for_result(session_id, TIMEOUT_SECONDS)
@@ -326,15 +328,18 @@ def test_standing_file_answers_only_on_the_approved_lanes(tmp_path):
     assert [lane.lane for lane in answers if lane.cost] == names[1:-1]
 
 
-def test_light_members_count_only_in_the_first_pass(tmp_path):
-    """The passes do not wait for one of them. With over a quarter of the inputs, none is announced."""
-    cluster = create_cluster(tmp_path / "cluster", create_plan(10, seed=1, light_member_count=3))
+@pytest.mark.parametrize("protocol_version", [6, 7])
+def test_light_members_without_an_app_count_only_in_the_first_pass(tmp_path, protocol_version):
+    """No pass waits `pass_seconds` for them. Under protocol 6, over a quarter of the inputs stop them."""
+    cluster = create_cluster(
+        tmp_path / "cluster", create_plan(10, seed=1, light_member_count=3, protocol_version=protocol_version)
+    )
     market, reports = FleetMarket(13, 20, 1.0, seed=6), []
     try:
         cluster.start()
         clients = [node.create_client() for node in cluster.nodes]
         (file := tmp_path / "fleet.csv").write_bytes(market.create_file(12))
-        for light_count in (1, 3):
+        for light_count in (1, 3) if protocol_version == 6 else (3,):
             objective = Objective("profit", pass_count=3, pass_seconds=600)
             session_id = clients[0].create_session(market.create_spec(str(light_count), objective))
             for index, client in enumerate(clients[:7]):
@@ -348,9 +353,12 @@ def test_light_members_count_only_in_the_first_pass(tmp_path):
             reports.append(clients[1].wait_for_prices(session_id, TIMEOUT_SECONDS))
     finally:
         cluster.stop()
-    assert [[len(item.counted) for item in report.passes] for report in reports] == [[8, 7, 7], [10]]
-    assert [report.status for report in reports] == ["done", "stopped"]
-    assert "light members" in reports[1].reason
+    outcomes = [(report.status, [len(item.counted) for item in report.passes]) for report in reports]
+    if protocol_version == 6:
+        assert outcomes == [("done", [8, 7, 7]), ("stopped", [10])]
+        assert "light members" in reports[1].reason
+    else:
+        assert outcomes == [("done", [10, 7, 7])]
 
 
 def test_passes_survive_a_roster_change_a_lost_disk_and_archiving(tmp_path):

@@ -50,16 +50,27 @@ class TurnoutPoll:
             unreachable_count=round(scale * replies.count(None)),
         )
 
+    async def have_light_members_answered(self, pass_id: str, names: list[str]) -> bool:
+        """Ask the holders about a sample of `names`, until one has no input to the later pass."""
+        roster = self._sessions.get_roster(pass_id)
+        names = [name for name in names if roster.find_light_index(name) is not None]
+        for name in random.Random(pass_id).sample(names, min(len(names), MAX_SAMPLE_SIZE)):
+            if not await self._poll_holders(roster, roster.get_any_index(name), pass_id):
+                return False
+        return True
+
     async def _poll_member(self, roster: Roster, name: str, session_id: str) -> bytes | None:
         """Return None if the member is silent and its holders know no input."""
         if (reply := await self._ask_member(name, SubmissionRequest(session_id))) is not None:
             return reply
-        index = roster.get_index(name)
-        groups = roster.shard_assignment.get_home_shard(index).groups
+        return b"1" if await self._poll_holders(roster, roster.get_index(name), session_id) else None
+
+    async def _poll_holders(self, roster: Roster, index: int, session_id: str) -> bool:
+        groups = roster.shard_assignment.shards[roster.placements[index].home_shard_index].groups
         holder_names = [roster.members[holder].name for holder in groups[index % len(groups)]]
         request = SubmissionRequest(session_id, index)
         replies = await asyncio.gather(*(self._ask_member(item, request) for item in holder_names))
-        return b"1" if replies.count(b"1") > FAULT_BOUND else None
+        return replies.count(b"1") > FAULT_BOUND
 
     async def _ask_member(self, name: str, request: SubmissionRequest) -> bytes | None:
         if name == self._own_name:
@@ -79,5 +90,9 @@ class TurnoutPoll:
         if index is None:
             session = self._sessions.get_session(session_id)
             return session.has_input or session.input_state == "committed"
-        is_member = index in range(self._sessions.get_roster(session_id).member_count)
+        roster = self._sessions.get_roster(session_id)
+        has_light_answers = (
+            roster.protocol.has_light_passes and self._sessions.get_spec(session_id).later_pass
+        )
+        is_member = index in range(roster.total_member_count if has_light_answers else roster.member_count)
         return is_member and self._sessions.holds_input(session_id, index)

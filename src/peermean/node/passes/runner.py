@@ -21,9 +21,12 @@ from peermean.node.runtime.engines import EngineGroup
 from peermean.node.runtime.guarded_tasks import run_guarded
 from peermean.owner.automation.actions import Action
 from peermean.owner.passes.follower import MAX_WAIT_FACTOR, POLL_SECONDS, PassFollower, find_first_pass
+from peermean.owner.passes.progress import Progress
 from peermean.protocol.chain.refusals import compute_min_input_count
 from peermean.storage.store import Store
 
+LIGHT_ANSWER_SECONDS = 25.0
+"""An idle app finds a pass and answers it in this time. Many apps are off, so a pass waits no longer."""
 _KEY_PREFIX = "node/profit-sessions/"
 
 
@@ -103,8 +106,18 @@ class PassRunner(PassFollower):
             turnout = await self._turnout.estimate_turnout(pass_id)
             wait_factor = (time.monotonic() - start_seconds) / search.objective.pass_seconds
             min_count = compute_min_input_count(self._sessions.get_roster(pass_id), progress.next_spec)
-            if wait_factor < 1 and len(search.answering_members) > len(search.full_members):
-                return  # The turnout omits light members, so they get the whole `pass_seconds`.
             required_count = len(search.full_members) if wait_factor < 1 else min_count
-            if turnout.submitted_count >= required_count or wait_factor >= MAX_WAIT_FACTOR:
+            is_due = turnout.submitted_count >= required_count or wait_factor >= MAX_WAIT_FACTOR
+            if is_due and wait_factor < 1:
+                names = _list_awaited_light_members(progress, time.monotonic() - start_seconds)
+                is_due = await self._turnout.have_light_members_answered(pass_id, names)
+            if is_due:
                 await self._sessions.close_session(pass_id)
+
+
+def _list_awaited_light_members(progress: Progress, open_seconds: float) -> list[str]:
+    """After `LIGHT_ANSWER_SECONDS`, only those remain whose app has answered the previous pass."""
+    names = set(progress.search.answering_members).difference(progress.search.full_members)
+    if open_seconds >= LIGHT_ANSWER_SECONDS:
+        names.intersection_update(progress.passes[-1].counted if len(progress.passes) > 1 else ())
+    return sorted(names)
