@@ -59,15 +59,16 @@ The reports travel with the clock poll, once a minute, and every 3 s while a ros
 
 ## Checks
 
-`tests/upgrade/check_rolling_upgrade.py` runs sessions of two organizers without a pause, and checks each result against the direct computation. The 32 cores were shared with other jobs, so the times are upper bounds.
+`tests/upgrade/check_rolling_upgrade.py` runs sessions of two organizers without a pause, and checks each exact mean against the direct computation. The 32 cores were shared with other jobs, so the times are upper bounds.
 
 | Nodes, laggards, seed | Sessions before and after the activation | Acknowledged inputs | Longest time without a result | From the deciding upgrade to the activation | Load average |
 |---|---|---|---|---|---|
 | 40, 2, 1 | 140, 37 | 6,874 | 11.3 s | 1.0 s | 137 to 323 |
 | 40, 2, 2, with an amendment between the releases | 147, 33 | 6,854 | 7.4 s | 3.2 s | 66 to 142 |
+| 40, 2, 3, likewise | 133, 28 | 6,184 | 4.7 s | 0.2 s | 69 to 121 |
 | 12, 1, 1 | 61, 30 | 1,060 | 3.8 s | 1.0 s | 31 |
 
-A run with 40 nodes takes 7 minutes. These runs had only exact means.
+A run with 40 nodes takes 7 to 8 minutes. Seeds 1 and 2 had only exact means; the script has since run protected and price sessions too, whose results it compares between the releases.
 
 Every acknowledged input counted, and so did all inputs of the session that was open from before the first upgrade until after the activation. No node noted another, or logged an exception.
 `benchmarks.fault_sweep --recovery --runs 24 --first-seed 9100000` had 17 activations among moves and joint restores, and no violation.

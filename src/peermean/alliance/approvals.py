@@ -84,7 +84,7 @@ def assemble_roster(
 def count_required_approvals(draft: RosterDraft, previous: Roster | None) -> int:
     if previous is None:
         return len(draft.members)
-    is_activation = draft.policy.get_protocol_version() != previous.protocol.version
+    is_activation = draft.policy.get_protocol_version() != previous.policy.get_protocol_version()
     return get_activation_threshold(previous) if is_activation else previous.quorum
 
 

@@ -28,7 +28,7 @@ def can_activate(previous: Roster, approvers: Collection[int]) -> bool:
 
 def check_activation(previous: Roster, protocol_version: int, approvers: Collection[int]) -> None:
     """Raise InvalidInputError if `protocol_version` is new, and `approvers` cannot activate it."""
-    if protocol_version != previous.protocol.version and not can_activate(previous, approvers):
+    if protocol_version != previous.policy.get_protocol_version() and not can_activate(previous, approvers):
         raise InvalidInputError(
             f"protocol version {protocol_version} has {len(approvers)} approvals, and needs "
             f"{get_activation_threshold(previous)} of {previous.member_count}, including an organizer's"

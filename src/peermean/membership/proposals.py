@@ -284,9 +284,10 @@ def _count_members(roster: Roster) -> tuple[int, int]:
 
 def _check_protocol_version(previous: Roster, version: int | None) -> None:
     """Release 0.6.0 cannot apply the setting even with its current value, so only an activation names it."""
-    if version is None or version <= previous.protocol.version:
+    active_version = previous.policy.get_protocol_version()
+    if version is None or version <= active_version:
         raise InvalidInputError(
-            f"protocol version {previous.protocol.version} is active, and only a higher one can replace it"
+            f"protocol version {active_version} is active, and only a higher one can replace it"
         )
     get_protocol(version)
 

@@ -102,9 +102,9 @@ def _validate_board(policy: MembershipPolicy, names: set[str]) -> None:
 
 def verify_draft(draft: RosterDraft, previous: Roster | None = None) -> None:
     """Check `draft` and its members' signatures, and that it can succeed `previous` if that is given."""
-    if previous and draft.policy.get_protocol_version() < previous.protocol.version:
+    if previous and draft.policy.get_protocol_version() < previous.policy.get_protocol_version():
         raise InvalidInputError(
-            f"protocol_version cannot return from {previous.protocol.version} to a lower one"
+            f"protocol_version cannot return from {previous.policy.get_protocol_version()} to a lower one"
         )
     validate_draft(draft)
     records, old_records = draft.map_records(), previous.draft.map_records() if previous else {}

@@ -92,8 +92,8 @@ class AmendmentRules:
         return change if self._others.has_known(self._version, PROPAGATION_SECONDS) else None
 
     def is_activation_ready(self) -> bool:
-        change = self.find_ready_change()
-        return change is not None and change.roster.protocol != self._services.roster.protocol
+        change, version = self.find_ready_change(), self._services.roster.policy.protocol_version
+        return change is not None and change.roster.policy.protocol_version != version
 
     def is_seal_suspended(self) -> bool:
         """Return whether a file has replaced this chain, which has no session and has failed to seal."""
