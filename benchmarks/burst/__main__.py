@@ -41,16 +41,18 @@ from benchmarks.burst.options import list_runs, needs_emulation, parse_options
 from benchmarks.burst.report import build_report, format_report
 from benchmarks.burst.run import Run
 from benchmarks.burst.tracing import enable_tracing
-from benchmarks.burst.uplinks import RunUplinks
+from benchmarks.burst.uplinks import RunUplinks, plan_uplinks
 from benchmarks.burst.workload import BenchmarkSession, Workload
 from benchmarks.links.cluster import LinkPlan, place_nodes
-from benchmarks.links.network import EmulatedNetwork, EmulationUnavailableError
+from benchmarks.links.network import EmulatedNetwork, EmulationUnavailableError, Uplink
 from benchmarks.rendezvous import Rendezvous
 from peermean.cluster.plan import LOOPBACK_HOST, ClusterPlan, create_plan
 from peermean.cluster.processes import Cluster, create_cluster
 
+RECONNECT_SECONDS = 7.0
+"""A node dials its last standby links 6 s after its start."""
 WARMUP_OPTIONS = {"name": "warm-up", "lead": 1.0, "rush_rate": 0, "rate": 0, "spread": 0, "fail": None}
-WARMUP_OPTIONS |= {"joins": 0, "departures": 0, "uplink_mbit": 0, "round_trip_ms": (0, 0), "slow_share": 0}
+WARMUP_OPTIONS |= {"joins": 0, "departures": 0}
 
 
 def create_benchmark_plan(options: argparse.Namespace) -> ClusterPlan:
@@ -84,6 +86,14 @@ def start_network(options: argparse.Namespace, stack: ExitStack) -> EmulatedNetw
     return network
 
 
+async def change_links(cluster: Cluster, network: EmulatedNetwork, uplinks: list[Uplink]) -> None:
+    """Restart the nodes, because they and their TCP connections remember the shortest round trip."""
+    await asyncio.to_thread(cluster.stop)
+    network.set_uplinks(uplinks)
+    await asyncio.to_thread(cluster.start)
+    await asyncio.sleep(RECONNECT_SECONDS)
+
+
 async def measure_runs(
     options: argparse.Namespace,
     plan: ClusterPlan,
@@ -97,6 +107,9 @@ async def measure_runs(
     rendezvous = Rendezvous(plan.hosts, options.host_index, plan.first_port - 1)
     await rendezvous.connect()
     started_at = time.monotonic()
+    uplinks = plan_uplinks(runs[0], len(network.namespace_paths)) if network else []
+    if network:
+        network.set_uplinks(uplinks)
     await asyncio.to_thread(cluster.start)
     await rendezvous.gather()
     if options.host_index == 0:
@@ -105,14 +118,17 @@ async def measure_runs(
     workload, failures = Workload(plan, sum(run.joins for run in runs)), []
 
     async def measure_run(run: argparse.Namespace, sessions: list[BenchmarkSession]) -> None:
+        if network and uplinks != (new_uplinks := plan_uplinks(run, len(uplinks))):
+            uplinks[:] = new_uplinks
+            await change_links(cluster, network, uplinks)
         started_at = time.monotonic()
         nodes = dict(zip(plan.get_indexes(options.host_index), cluster.nodes, strict=True))
         connector = aiohttp.TCPConnector(limit=0, limit_per_host=MAX_CONNECTIONS_PER_NODE)
         async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as http:
             requests = NodeRequests(nodes, light, http)
-            uplinks = RunUplinks(run, network)
+            run_uplinks = RunUplinks(run, network)
             figures = await Run(
-                run, plan, cheaters.strategies, requests, rendezvous, sessions, uplinks
+                run, plan, cheaters.strategies, requests, rendezvous, sessions, run_uplinks
             ).measure(checker)
         host_figures = await rendezvous.gather(figures, share=False)
         if options.host_index == 0:

@@ -52,7 +52,6 @@ class RunUplinks:
         self._sample_times: list[float] = []
         self._busy_samples: list[np.ndarray] = []
         if network:
-            network.set_uplinks(self._uplinks)
             self._first_counters = network.read_counters()
 
     async def sample_uplinks(self) -> None:
