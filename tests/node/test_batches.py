@@ -3,10 +3,11 @@ import asyncio
 import pytest
 
 from peermean.decoding import ProtocolViolationError
+from peermean.network.framing import BackgroundPayload
 from peermean.network.limits import MAX_FRAME_SIZE
 from peermean.node.runtime import batches
 from peermean.protocol.core.frames import encode
-from peermean.protocol.core.host import DeferrableFrame
+from peermean.protocol.core.host import BackgroundFrame, DeferrableFrame
 from peermean.testing.simulator import create_members
 
 _, ROSTER = create_members(9, 8, 0)
@@ -76,3 +77,20 @@ def test_oversized_frame_is_refused():
 def test_batch_with_too_many_frames_is_rejected():
     with pytest.raises(ProtocolViolationError, match="length"):
         batches.decode_batch(encode([b"", [b""] * (batches.MAX_BATCH_FRAME_COUNT + 1)]))
+
+
+def test_background_frames_follow_in_batches_of_their_own():
+    large_frame, payloads = bytes(batches.MAX_BATCH_BYTES + 1), []
+
+    async def send_frames():
+        batcher = batches.Batcher(ROSTER, lambda _, items: payloads.extend(items), lambda: None)
+        for frame in (BackgroundFrame(b"a"), b"b", BackgroundFrame(large_frame), b"c"):
+            batcher.send_frame(1, frame)
+        batcher.flush()
+        batcher.send_frame(1, BackgroundFrame(b"d"))
+        batcher.flush()
+
+    asyncio.run(send_frames())
+    assert [type(item) is BackgroundPayload for item in payloads] == [False, True, True, True]
+    frames = [batches.decode_batch(join_parts(item)).frames for item in payloads]
+    assert frames == [[b"b", b"c"], [b"a"], [large_frame], [b"d"]]

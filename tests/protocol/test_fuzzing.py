@@ -3,6 +3,7 @@
 import pytest
 
 from peermean.protocol.core.frames import BaseFrame
+from peermean.protocol.entry.frames import BackgroundEncrypted
 from peermean.testing.fuzzing import FrameFuzzer
 from tests.light.fuzzer import LightFuzzer
 from tests.protocol.amendments.fuzzer import RosterFuzzer
@@ -30,6 +31,9 @@ def test_every_frame_class_is_among_the_generated_types():
         for kind in list_subclasses(BaseFrame)
         if kind.__module__.startswith("peermean.protocol.") and kind.__struct_config__.tag is not None
     }
+    tags = {kind.__struct_config__.tag for kind in FrameFuzzer(0)._types}
+    assert BackgroundEncrypted.__struct_config__.tag in tags
+    classes.remove(BackgroundEncrypted)
     assert {kind.__name__ for kind in classes - {*FrameFuzzer(0)._types}} == {"_Segment", "_Acknowledgement"}
 
 

@@ -45,6 +45,12 @@ Payload = bytes | tuple[bytes, ...]
 """A tuple stands for the concatenation of its parts, which is never built."""
 
 
+class BackgroundPayload(tuple[bytes, ...]):
+    """Later frames to its peer may overtake it, unless they are of this type too. It overtakes none."""
+
+    __slots__ = ()
+
+
 class FramingError(Exception):
     """The peer sent an unknown frame type or an oversized frame."""
 

@@ -39,6 +39,7 @@ from peermean.network.framing import (
     get_payload_size,
 )
 from peermean.network.limits import TransportLimits
+from peermean.network.tcp_state import TcpState, read_tcp_state
 from peermean.network.tls_session import MAX_RECORD_SIZE, TlsSession
 
 WRITE_SIZE = 2**17
@@ -46,6 +47,7 @@ WRITE_SIZE = 2**17
 BULK_SIZE = 2 * MAX_RECORD_SIZE
 BULK_PONG_INTERVAL_SECONDS = 0.05
 """A link sends a pong if it has received BULK_SIZE bytes since its last write, over this long."""
+MAX_LOCAL_ROUND_TRIP_MICROSECONDS = 2000
 _DATA_FRAME_TYPES = DATA_FRAME, ANSWER_FRAME
 
 
@@ -101,6 +103,8 @@ class Link(asyncio.Protocol):
         self.silent_seconds = 0.0
         """Since the first write that followed the last read."""
         self.is_closing = False
+        self.is_local = False
+        """Whether the handshake's round trip was too short for a path through an office's uplink."""
         self.last_activity_seconds = time.monotonic()
         """When the link was created, last carried data frames, or began to close."""
         self.error: str | None = None
@@ -119,6 +123,7 @@ class Link(asyncio.Protocol):
         self._unanswered_since_seconds = self._read_at_seconds = self.last_activity_seconds
         self._unanswered_size = 0
         """The bytes received since the last write."""
+        self._written_bytes = 0
         self._sent_count = 0
         self._received_count = 0
         self._acknowledged_count: int | None = None
@@ -218,6 +223,17 @@ class Link(asyncio.Protocol):
         elif time.monotonic() - self._read_at_seconds >= self._limits.keepalive_seconds:
             self.request_answer()
 
+    def read_tcp_state(self) -> TcpState:
+        if self._socket is None or self._socket.is_closing():
+            return TcpState()
+        return read_tcp_state(self._socket.get_extra_info("socket"))
+
+    def count_outstanding_bytes(self, state: TcpState) -> int:
+        """Return how many of the accepted bytes `state` does not acknowledge. A closed link has none."""
+        if not state.acknowledged_bytes:
+            return 0
+        return max(self._written_bytes - state.acknowledged_bytes, 0) + sum(map(len, self._unsent_parts))
+
     def set_reading(self, is_reading: bool) -> None:
         if self._socket is not None and not self._socket.is_closing():
             (self._socket.resume_reading if is_reading else self._socket.pause_reading)()
@@ -242,6 +258,9 @@ class Link(asyncio.Protocol):
         remainder = self._session.continue_handshake(data)
         if remainder is not None and not self._is_aborted:
             self.is_established, self.is_writable = True, not (self.is_closing or self._is_socket_full)
+            self.is_local = (
+                self.read_tcp_state().min_round_trip_microseconds < MAX_LOCAL_ROUND_TRIP_MICROSECONDS
+            )
             self.owner.handle_handshake(self)
         return remainder or b""
 
@@ -315,6 +334,7 @@ class Link(asyncio.Protocol):
             return
         if ciphertext and self._socket is not None and not self._socket.is_closing():
             self._counters.bytes_sent += len(ciphertext)
+            self._written_bytes += len(ciphertext)
             self._socket.write(ciphertext)
 
 

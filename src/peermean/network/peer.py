@@ -26,6 +26,7 @@ from peermean.network.framing import (
     HELLO_FRAME,
     PONG_FRAME,
     REFUSAL_FRAME,
+    BackgroundPayload,
     Payload,
     get_payload_size,
 )
@@ -36,6 +37,7 @@ from peermean.network.name_lookup import connect_to_address
 from peermean.network.rate_limiter import RateLimiter
 from peermean.network.tls import LINK_PROTOCOL, VERSION_MISMATCH_MESSAGE, get_certificate
 from peermean.network.tls_session import MAX_RECORD_SIZE, TlsBuffers, TlsSession, create_tls_buffers
+from peermean.network.upload_scheduler import MIN_SCHEDULED_SIZE, UploadScheduler
 
 HANDSHAKE_FRAME_COUNT = 100
 """A handshake is charged to the peer's rate like this many frames."""
@@ -54,6 +56,9 @@ _MAX_SMALL_FRAME_SIZE = MAX_RECORD_SIZE - HEADER.size
 
 FrameCallback = Callable[[str, bytes], int | None]
 """Gets the sender's name and the frame. It may return a number of further frames to charge the sender for."""
+
+_QueuedFrame = tuple[Payload, int, int]
+"""The payload, its size with the header, and its rank for the `UploadScheduler`."""
 
 logger = logging.getLogger(__name__)
 _jitter_source = random.SystemRandom()
@@ -79,6 +84,7 @@ class PeerEnvironment:
     active_peers: set["Peer"] = field(default_factory=set)
     """Includes every peer that is not settled. The maintenance visits the others only rarely."""
     tls_buffers: TlsBuffers = field(default_factory=create_tls_buffers)
+    uploads: UploadScheduler = field(default_factory=UploadScheduler)
     is_outbound_only: bool = True
     max_connections: int = 0
     queued_bytes: int = 0
@@ -109,8 +115,11 @@ class Peer:
         self._name = member.name
         self._environment = environment
         self._limits = environment.limits
-        self._queue: deque[Payload] = deque()
+        self._queue: deque[_QueuedFrame] = deque()
+        self._background_queue: deque[_QueuedFrame] = deque()
+        """Its frames are sent while `_queue` is empty."""
         self._queued_bytes = 0
+        """Of both queues, including the frames' headers."""
         self._is_overflowing = False
         self._waiting_since_seconds: float | None = None
         self._inbound_link: Link | None = None
@@ -128,11 +137,11 @@ class Peer:
 
     @property
     def is_unused(self) -> bool:
-        return not (self.links or self._queue or self._dial_task or self.is_persistent)
+        return not (self.links or self._queued_bytes or self._dial_task or self.is_persistent)
 
     @property
     def is_evictable(self) -> bool:
-        return not (self.is_persistent or self._queue)
+        return not (self.is_persistent or self._queued_bytes)
 
     @property
     def is_throttled(self) -> bool:
@@ -145,37 +154,35 @@ class Peer:
     @property
     def is_settled(self) -> bool:
         """Whether only the keepalive and the idle timeout apply until the next read, write or dial."""
-        is_busy = self._queue or self._dial_task or self._throttle_timer
+        is_busy = self._queued_bytes or self._dial_task or self._throttle_timer
         return not is_busy and all(link.is_settled for link in self.links)
 
     def send_frames(self, frames: Sequence[Payload]) -> bool:
         """Write a single small frame at once if nothing precedes it. Return False if `flush` must follow."""
         if len(frames) == 1 and self.links and not self._queue and self.links[0].is_writable:
-            frame = frames[0]
-            if isinstance(frame, bytes) and len(frame) <= _MAX_SMALL_FRAME_SIZE:
+            frame, link = frames[0], self.links[0]
+            if type(frame) is BackgroundPayload and len(frame) == 1 and not self._background_queue:
+                frame = frame[0]
+            max_size = _MAX_SMALL_FRAME_SIZE if link.is_local else MIN_SCHEDULED_SIZE
+            if isinstance(frame, bytes) and len(frame) <= max_size:
                 self._environment.active_peers.add(self)
-                self.links[0].send_small_frame(frame, not self._environment.is_outbound_only)
+                link.send_small_frame(frame, not self._environment.is_outbound_only)
                 return True
         for frame in frames:
             self._enqueue_frame(frame)
         return False
 
     def flush(self) -> None:
-        """Write queued frames until the link applies backpressure, or dial if there is no link."""
+        """Write queued frames until the link or the scheduler makes them wait. Without a link, dial."""
         self._environment.active_peers.add(self)
         if not self.links:
             self.start_dial()
             return
-        link, queue = self.links[0], self._queue
-        while queue and link.is_writable:
-            frames, size = [], 0
-            while queue and size < WRITE_SIZE:
-                frames.append(queue.popleft())
-                size += HEADER.size + get_payload_size(frames[-1])
-            self._add_queued_bytes(-size)
+        link = self.links[0]
+        while self._queued_bytes and link.is_writable and (frames := self._take_frames(link)):
             self._waiting_since_seconds = None
             link.send_frames(frames)
-        if self._is_overflowing and not queue:
+        if self._is_overflowing and not self._queued_bytes:
             self._report_loss()
 
     def charge_work(self, frame_count: int, byte_count: int) -> None:
@@ -193,12 +200,12 @@ class Peer:
 
     def expire_queue(self, now_seconds: float) -> None:
         """Drop the queued frames if the peer has had no link for `queue_timeout_seconds`."""
-        if self.links or not self._queue:
+        if self.links or not self._queued_bytes:
             self._waiting_since_seconds = None
         elif self._waiting_since_seconds is None:
             self._waiting_since_seconds = now_seconds
         elif now_seconds - self._waiting_since_seconds > self._limits.queue_timeout_seconds:
-            self._environment.counters.frames_dropped += len(self._queue)
+            self._environment.counters.frames_dropped += len(self._queue) + len(self._background_queue)
             self._clear_queue()
             self._waiting_since_seconds = None
             self._report_loss()
@@ -337,13 +344,29 @@ class Peer:
         max_bytes, max_total_bytes = self._limits.max_queued_bytes, self._limits.max_total_queued_bytes
         if self._environment.queued_bytes > max_total_bytes:
             max_bytes = max_total_bytes // 1000
-        if self._is_overflowing or (self._queue and self._queued_bytes + size > max_bytes):
+        if self._is_overflowing or (self._queued_bytes and self._queued_bytes + size > max_bytes):
             # The loss is reported after the queue has drained: retransmissions would overflow it again.
             self._is_overflowing = True
             self._environment.counters.frames_dropped += 1
         else:
-            self._queue.append(frame)
+            queue = self._background_queue if type(frame) is BackgroundPayload else self._queue
+            queue.append((frame, size, self._environment.uploads.compute_rank(size)))
             self._add_queued_bytes(size)
+
+    def _take_frames(self, link: Link) -> list[Payload]:
+        """Remove the frames for one write to `link`."""
+        frames, total_size = [], 0
+        while total_size < WRITE_SIZE and (queue := self._queue or self._background_queue):
+            frame, size, rank = queue[0]
+            if queue is self._queue:
+                rank = min(rank, queue[-1][2])  # A control frame cannot overtake it.
+            if not self._environment.uploads.reserve_window(link, size, rank, self.flush):
+                break
+            queue.popleft()
+            frames.append(frame)
+            total_size += size
+        self._add_queued_bytes(-total_size)
+        return frames
 
     def _add_queued_bytes(self, byte_count: int) -> None:
         self._queued_bytes += byte_count
@@ -351,6 +374,7 @@ class Peer:
 
     def _clear_queue(self) -> None:
         self._queue.clear()
+        self._background_queue.clear()
         self._add_queued_bytes(-self._queued_bytes)
 
     def _refuse_second_incarnation(self, link: Link) -> bool:
@@ -393,7 +417,7 @@ class Peer:
             link.set_reading(self._throttle_timer is None)
 
     def _report_loss(self) -> None:
-        self._is_overflowing &= bool(self._queue)
+        self._is_overflowing &= bool(self._queued_bytes)
         self._environment.counters.link_losses += 1
         asyncio.get_running_loop().call_soon(self._environment.on_link_loss, self._name)
 
@@ -407,7 +431,7 @@ class Peer:
         if self.links:
             is_due = self.is_pinned or self.links[0].silent_seconds >= self._redial_silence_seconds
             return is_dialable and is_due and self.is_silent
-        return is_dialable and (self.is_redialed or self._is_standby_dial_due or bool(self._queue))
+        return is_dialable and (self.is_redialed or self._is_standby_dial_due or bool(self._queued_bytes))
 
     async def _dial_until_linked(self, delay_seconds: float) -> None:
         try:

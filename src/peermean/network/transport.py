@@ -1,8 +1,9 @@
 """Authenticated, ordered frames between members, addressed by name.
 
-Frames to one peer arrive in order and at most once. Whenever one may have been lost, `on_link_loss` follows;
-order is not guaranteed across such a loss. `on_progress` reports a peer that is active while a long transfer
-delays its frames. No callback is called from within a method of `Transport`.
+Frames to one peer arrive at most once, and in order, except that a `BackgroundPayload` may be overtaken.
+Whenever one may have been lost, `on_link_loss` follows; order is not guaranteed across such a loss.
+`on_progress` reports a peer that is active while a long transfer delays its frames.
+No callback is called from within a method of `Transport`.
 
 Links to pinned peers (the neighbors) and to standby peers (those of an entry, a summation or a failover) are
 permanent. Both ends dial a standby link once at their start, and one end again at each sweep, so a stopped

@@ -7,8 +7,8 @@ from functools import cached_property
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
-from peermean.protocol.core.frames import BaseFrame, encode
-from peermean.protocol.core.host import Host
+from peermean.protocol.core.frames import BackgroundMixin, BaseFrame, encode
+from peermean.protocol.core.host import BackgroundFrame, Host
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.delivery.fragments import MAX_LINK_FRAGMENT_BYTES, split_frame
 from peermean.protocol.delivery.receipts import DeliveryTracker
@@ -85,7 +85,8 @@ class Services:
             if not self.can_reach(peer):
                 self.tunnel.send_frame(peer, data)
             elif len(data) <= MAX_LINK_FRAGMENT_BYTES:
-                self.host.send_frame(peer, data)
+                is_background = isinstance(frame, BackgroundMixin)
+                self.host.send_frame(peer, BackgroundFrame(data) if is_background else data)
             else:
                 for fragment in split_frame(data, MAX_LINK_FRAGMENT_BYTES):
                     self.host.send_frame(peer, fragment)

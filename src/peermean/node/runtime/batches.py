@@ -5,6 +5,8 @@ and is copied neither into its batch nor out of it.
 
 A write costs its two ends far more than a small frame does. So a `DeferrableFrame` waits for the next other
 frame to its peer, or for `MIN_ROUND_TRIP_SECONDS` (journal/speed-lone-session.md).
+
+Each peer's `BackgroundFrame`s get batches of their own, which the transport lets other batches overtake.
 """
 
 import asyncio
@@ -18,10 +20,10 @@ import msgspec
 from peermean.api.light import ROSTER_TAG_SIZE as ROSTER_TAG_SIZE
 from peermean.decoding import decode_peer_data
 from peermean.membership.roster import Roster
-from peermean.network.framing import Payload
+from peermean.network.framing import BackgroundPayload, Payload
 from peermean.network.limits import MAX_FRAME_SIZE
 from peermean.protocol.core.frames import encode
-from peermean.protocol.core.host import DeferrableFrame
+from peermean.protocol.core.host import BackgroundFrame, DeferrableFrame
 from peermean.protocol.core.timeouts import MIN_ROUND_TRIP_SECONDS
 
 MAX_BATCH_FRAME_COUNT = 1024
@@ -72,6 +74,8 @@ class Batcher:
         self._send_batches = send_batches
         self._request_flush = request_flush
         self._frames_by_peer: dict[int, list[bytes]] = {}
+        self._background_frames: dict[int, list[bytes]] = {}
+        """Each of these peers is also in `_frames_by_peer`."""
         self._deferred_frames: defaultdict[int, list[bytes]] = defaultdict(list)
         self._deferral_timer: asyncio.TimerHandle | None = None
         self._loop = asyncio.get_running_loop()
@@ -80,7 +84,11 @@ class Batcher:
         if len(frame) > MAX_ENGINE_FRAME_SIZE:
             raise ValueError(f"the frame has {len(frame)} bytes, more than MAX_ENGINE_FRAME_SIZE")
         self.sent_byte_counts[peer] += len(frame)
-        if peer in self._frames_by_peer:
+        if type(frame) is BackgroundFrame:
+            if peer not in self._frames_by_peer:
+                self._open_batch(peer)
+            self._background_frames.setdefault(peer, []).append(frame[:])
+        elif peer in self._frames_by_peer:
             self._frames_by_peer[peer].append(frame[:])  # A slice has the exact type that the encoder needs.
         elif type(frame) is not DeferrableFrame:
             self._open_batch(peer).append(frame)
@@ -96,7 +104,10 @@ class Batcher:
                 if len(frames) == 1 and len(frames[0]) <= MAX_BATCH_BYTES:
                     batches: list[Payload] = [encode((self._roster_tag, frames))]
                 else:
-                    batches = self._encode_batches(frames)
+                    batches = self._encode_batches(frames) if frames else []
+                if peer in self._background_frames:
+                    for batch in self._encode_batches(self._background_frames.pop(peer)):
+                        batches.append(BackgroundPayload(batch if isinstance(batch, tuple) else (batch,)))
                 self._send_batches(self._members[peer].name, batches)
 
     def _open_batch(self, peer: int) -> list[bytes]:

@@ -17,6 +17,12 @@ class BaseFrame(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Each subclass declares a unique integer `tag`. Those from 180 on are in the components' packages."""
 
 
+class BackgroundMixin:
+    """Makes `Services` send a frame as a `BackgroundFrame`."""
+
+    __slots__ = ()
+
+
 class Probe(BaseFrame, tag=0, frozen=True):
     """Asks for a `ProbeReply` at once. A changed `incarnation` reveals a restart of the sender."""
 

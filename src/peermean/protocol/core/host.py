@@ -18,6 +18,12 @@ class DeferrableFrame(bytes):
         return self
 
 
+class BackgroundFrame(bytes):
+    """Later frames to its peer may overtake it, unless they are of this type too. It overtakes none."""
+
+    __slots__ = ()
+
+
 class Host(Protocol):
     """Network, disk, time and randomness of one member under one roster. No method blocks on a peer."""
 
@@ -28,7 +34,8 @@ class Host(Protocol):
     def send_frame(self, peer: int, frame: bytes, /) -> None:
         """Queue `frame` for the member with index `peer`, and connect to it if necessary.
 
-        Frames arrive in order. If any may have been lost, the host later calls `Engine.handle_link_loss`.
+        Frames arrive in order, except that a `BackgroundFrame` may come later. If any may have been lost, the
+        host later calls `Engine.handle_link_loss`.
         """
 
     def write(self, key: str, value: bytes) -> None:

@@ -1,6 +1,6 @@
 """Repeats a frame only once its previous copy has arrived, so that timeouts add nothing to a send queue.
 
-Frames to one peer arrive in order. So the answer to a `DeliveryQuery` confirms every earlier frame to that
+A background frame overtakes no other. So the answer to a `DeliveryQuery` confirms every earlier frame to that
 peer. A query is sent only when a repeat is due; an exchange without a timeout has none. The receipt follows
 the peer's next commit, and so any answer that the peer could give at once (journal/repeated-frames.md).
 """
@@ -12,16 +12,16 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import starmap
 
-from peermean.protocol.core.frames import BaseFrame
+from peermean.protocol.core.frames import BackgroundMixin, BaseFrame
 from peermean.protocol.core.timeouts import PROBE_INTERVAL_SECONDS
 from peermean.protocol.liveness.clock import Clock
 
 
-class DeliveryQuery(BaseFrame, tag=252, frozen=True):
+class DeliveryQuery(BackgroundMixin, BaseFrame, tag=252, frozen=True):
     number: int
 
 
-class DeliveryReceipt(BaseFrame, tag=253, frozen=True):
+class DeliveryReceipt(BackgroundMixin, BaseFrame, tag=253, frozen=True):
     number: int
 
 

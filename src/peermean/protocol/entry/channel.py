@@ -18,8 +18,8 @@ from peermean.crypto.sharing.encryption import NONCE_SIZE, Cipher
 from peermean.crypto.sharing.key_exchange import KEY_SIZE, ExchangeKey
 from peermean.decoding import decode_peer_data
 from peermean.protocol.components.component import FrameHandler, FrameHandlers
-from peermean.protocol.core.frames import BaseFrame, encode
-from peermean.protocol.entry.frames import ChannelState, Encrypted, KeyOffer
+from peermean.protocol.core.frames import BackgroundMixin, BaseFrame, encode
+from peermean.protocol.entry.frames import BackgroundEncrypted, ChannelState, Encrypted, KeyOffer
 from peermean.protocol.services import Services
 
 MAX_QUEUED_FRAMES_PER_PEER = 16
@@ -72,7 +72,9 @@ class EncryptedChannel:
             nonce = blake3(plaintext, key=peer_key.nonce_key).digest(NONCE_SIZE)
             ciphertext = Cipher(peer_key.send_key).encrypt_message(nonce, plaintext)
             self._services.counters[f"encrypted_bytes_{type(frame).__name__}"] += len(ciphertext)
-            envelope = Encrypted(self._get_own_state(peer), peer_key.state.public_key, nonce, ciphertext)
+            is_background = isinstance(frame, BackgroundMixin) and peer != self._services.own_index
+            envelope_type = BackgroundEncrypted if is_background else Encrypted
+            envelope = envelope_type(self._get_own_state(peer), peer_key.state.public_key, nonce, ciphertext)
             self._services.send_frame(peer, envelope)
         else:
             if peer in self._queues and len(self._queues[peer].frames) == MAX_QUEUED_FRAMES_PER_PEER:

@@ -7,7 +7,7 @@ from peermean.crypto.sharing.commitment import Commitment, Role
 from peermean.crypto.sharing.offsets import Offset
 from peermean.crypto.sharing.prekeys import PrekeyBundle
 from peermean.crypto.sharing.verifier import Evidence
-from peermean.protocol.core.frames import BaseFrame
+from peermean.protocol.core.frames import BackgroundMixin, BaseFrame
 from peermean.protocol.entry.header import Header, LaneMask, Scope, SharingId
 from peermean.protocol.register.floors import FloorProof, SignedRow
 from peermean.protocol.register.replies import Reply
@@ -33,6 +33,10 @@ class Encrypted(BaseFrame, tag=201, frozen=True):
     recipient_key: bytes
     nonce: bytes
     ciphertext: bytes
+
+
+class BackgroundEncrypted(BackgroundMixin, Encrypted, tag=201, frozen=True):
+    """Its content has `BackgroundMixin`. The recipient decodes it as `Encrypted`."""
 
 
 class MaskRequest(BaseFrame, tag=202, frozen=True):
@@ -62,7 +66,7 @@ class MaskRelease(BaseFrame, tag=205, frozen=True):
     request_id: bytes
 
 
-class Share(BaseFrame, tag=206, frozen=True):
+class Share(BackgroundMixin, BaseFrame, tag=206, frozen=True):
     header: Header
     role: Role
     commitment: Commitment
@@ -81,7 +85,7 @@ class Receipt(BaseFrame, tag=207, frozen=True):
     """The register's promise, for an input."""
 
 
-class Certify(BaseFrame, tag=208, frozen=True):
+class Certify(BackgroundMixin, BaseFrame, tag=208, frozen=True):
     """The evidence for one sharing. A repeated frame omits the offsets and the proof that were sent."""
 
     header: Header
@@ -187,7 +191,7 @@ class OffsetRequest(BaseFrame, tag=216, frozen=True):
     stored_ids: tuple[SharingId, ...] = ()
 
 
-class OffsetReply(BaseFrame, tag=217, frozen=True):
+class OffsetReply(BackgroundMixin, BaseFrame, tag=217, frozen=True):
     header: Header
     role: Role
     commitment: Commitment
