@@ -37,7 +37,7 @@ from peermean.network.name_lookup import connect_to_address
 from peermean.network.rate_limiter import RateLimiter
 from peermean.network.tls import LINK_PROTOCOL, VERSION_MISMATCH_MESSAGE, get_certificate
 from peermean.network.tls_session import MAX_RECORD_SIZE, TlsBuffers, TlsSession, create_tls_buffers
-from peermean.network.upload_scheduler import MIN_SCHEDULED_SIZE, UploadScheduler
+from peermean.network.upload_scheduler import UploadScheduler
 
 HANDSHAKE_FRAME_COUNT = 100
 """A handshake is charged to the peer's rate like this many frames."""
@@ -161,10 +161,9 @@ class Peer:
         """Write a single small frame at once if nothing precedes it. Return False if `flush` must follow."""
         if len(frames) == 1 and self.links and not self._queue and self.links[0].is_writable:
             frame, link = frames[0], self.links[0]
-            if type(frame) is BackgroundPayload and len(frame) == 1 and not self._background_queue:
-                frame = frame[0]
-            max_size = _MAX_SMALL_FRAME_SIZE if link.is_local else MIN_SCHEDULED_SIZE
-            if isinstance(frame, bytes) and len(frame) <= max_size:
+            if type(frame) is BackgroundPayload and link.is_local and not self._background_queue:
+                frame = frame[0] if len(frame) == 1 else frame
+            if isinstance(frame, bytes) and len(frame) <= _MAX_SMALL_FRAME_SIZE:
                 self._environment.active_peers.add(self)
                 link.send_small_frame(frame, not self._environment.is_outbound_only)
                 return True
@@ -358,9 +357,7 @@ class Peer:
         frames, total_size = [], 0
         while total_size < WRITE_SIZE and (queue := self._queue or self._background_queue):
             frame, size, rank = queue[0]
-            if queue is self._queue:
-                rank = min(rank, queue[-1][2])  # A control frame cannot overtake it.
-            if not self._environment.uploads.reserve_window(link, size, rank, self.flush):
+            if not (self._queue or self._environment.uploads.reserve_window(link, size, rank, self.flush)):
                 break
             queue.popleft()
             frames.append(frame)
