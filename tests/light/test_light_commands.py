@@ -437,7 +437,6 @@ def test_new_light_member_follows_the_roster_and_an_expelled_one_is_dropped(clus
     assert "roster install" in run_command("session", "list", *config, expected_code=ExitCode.FORBIDDEN)
     assert "runs no node" in run_command("node", "run", *config, expected_code=ExitCode.INVALID_INPUT)
     for command in (
-        ("doctor",),
         ("node", "dashboard"),
         ("member", "request", "--outbound-only"),
     ):

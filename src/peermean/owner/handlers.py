@@ -7,7 +7,6 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
 from http import HTTPStatus
-from typing import Protocol
 
 import msgspec
 
@@ -22,7 +21,7 @@ from peermean.api.documents import (
     StoredInput,
     TemplateQuery,
 )
-from peermean.api.passes import PassAnswer, PriceReport
+from peermean.api.passes import PassAnswer
 from peermean.api.terms import TermsQuery
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError
@@ -33,21 +32,15 @@ from peermean.files.reports.positions import Position, count_history_periods, ex
 from peermean.files.reports.templates import export_template
 from peermean.owner.comparisons import ComparisonService
 from peermean.owner.exports import Document, Exporter, convert_result, encode_json
-from peermean.owner.passes.answers import PassAnswerer
+from peermean.owner.passes.follower import PassFollower
 from peermean.owner.requests import Request, Response
 from peermean.owner.result_figures import FigureCache
 from peermean.owner.sessions import MemberSessions
 from peermean.owner.terms import approve_terms, review_terms
 
 
-class Passes(Protocol):
-    answerer: PassAnswerer
-
-    async def read_report(self, session_id: str) -> PriceReport: ...
-
-
 class MemberHandlers:
-    def __init__(self, sessions: MemberSessions, figures: FigureCache, passes: Passes) -> None:
+    def __init__(self, sessions: MemberSessions, figures: FigureCache, passes: PassFollower) -> None:
         self._sessions = sessions
         self._passes = passes
         self._comparisons = ComparisonService(sessions, figures)

@@ -52,8 +52,6 @@ from peermean.protocol.sessions.request_rules import (
 from peermean.protocol.status import LossCause, create_queued_error
 from peermean.session_rows import SessionFilter
 from peermean.statistics.names import normalize_session_name
-from peermean.statistics.projection import find_unchanged_lanes, project_submission
-from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 from peermean.storage.store import Store
@@ -178,11 +176,8 @@ class InputService(SessionQueries):
         It returns before the input is committed, so that the sessions of one pass share their entry. The
         input is undone if that fails; see `has_automatic_call`.
         """
-        spec, parsed = self.get_spec(session_id), automatic.parsed
-        summary = summarize_submission(automatic.approved, parsed.submission)
-        standing = StandingRequest(summary, automatic.max_repeats)
-        indexes = find_unchanged_lanes(automatic.approved, spec)
-        parsed = ParsedFile(project_submission(parsed.submission, indexes), parsed.report)
+        spec = self.get_spec(session_id)
+        parsed, standing, unapproved_count = automatic.project_input(spec)
         refused_ids = self._list_unverified_refusals(session_id)
         if refused_ids:
             self._check_not_withdrawn(spec)  # A known loss of state needs no poll.
@@ -195,7 +190,7 @@ class InputService(SessionQueries):
         receipt = self._store_input(session_id, parsed, False, request, standing)
         automatic.on_stored(parsed.submission)
         self._record_request_order(session_id)
-        notice = describe_changes(receipt, int((indexes < 0).sum()))
+        notice = describe_changes(receipt, unapproved_count)
         unfinished_ids = {session.id for session in self.list_unfinished_sessions()}
         self.standing_notices.save_notice(spec.topic, session_id, notice, unfinished_ids)
         await self.wait_until_durable()

@@ -15,7 +15,13 @@ from peermean.api.config import NodeConfig
 from peermean.api.documents import SessionInfo, SubmissionReceipt
 from peermean.api.input_headers import InputHeaders
 from peermean.api.interruption import run_on_thread
-from peermean.errors import NotFoundError, PeermeanError, RequestQueuedError, UnavailableError
+from peermean.errors import (
+    InvalidInputError,
+    NotFoundError,
+    PeermeanError,
+    RequestQueuedError,
+    UnavailableError,
+)
 from peermean.files.costs.approved_terms import Upload
 from peermean.files.options import ReadOptions
 from peermean.light.app_address import AppAddress, find_running_app
@@ -120,7 +126,10 @@ class LightTransport(httpx.BaseTransport, httpx.AsyncBaseTransport):
             isinstance(item, RequestQueuedError) for item in results.values()
         ):
             self._resume_requests(None)
-        return results
+        return {  # An app or a node also reports a rejected file as its base class.
+            key: InvalidInputError(str(item)) if isinstance(item, InvalidInputError) else item
+            for key, item in results.items()
+        }
 
     def _run_request(self, operation: str, session_id: str, request: httpx.Request) -> object:
         """Also continue the requests that earlier commands have left in the queue.
