@@ -93,3 +93,37 @@ Different lane-mask dealers for shards that overlap raised the capacity on slow 
 - The throttle needs several seconds to see a load, so sessions that are announced together and close within seconds are still refused (`tests/open_bugs/test_lost_sessions.py`).
   An organizer that submits nothing sees only its overdue results, 10 s after their closes.
 - The burst's acknowledgements have a median of 4.4 s, because 320 members share the holders at a time. A failed issuer at least doubles that.
+
+## With a request queue
+
+Requests no longer end after 20 s, but 12 nodes at 10 Mbit/s still had accepted sessions refused. A trace of each holder's freeze showed two causes.
+
+- **The holders froze 20 s after the close, with their own requests still queued.** They now wait for up to 120 s once an entry has ended since the close. Otherwise the cause may be an outage, and they wait 20 s and their own upload.
+  A request on a full uplink can look blocked, so a holder that has begun to wait continues while its own request is queued. Nine members at 1 Mbit/s with sessions 0.3 s apart then had none of 13 refused, instead of 11.
+- **The throttle's rate oscillated,** and ended minutes after a mere outage. It is now a window: after a refusal, at most six own sessions may lack their admission, their lane masks or the organizer's entry.
+
+Simulated, at about ten times the capacity for 150 s; completed sessions per second (missed inputs; slowest result, s):
+
+| Throttle | Slow processors | 12 members at 10 Mbit/s |
+|---|---|---|
+| The rate | 0.41 (28; 43) | 0.30 (29; 63) |
+| The rate, doubled every 5 s from 30 s after an overload. It lacks the last rule of the close | 0.40 (195; 161), over 200 s with seed 2 | 0.25 (169; 64), and 10 of 51 refused |
+| **The window**, seeds 1 and 2 | 0.48 (0; 21) and 0.55 (28; 14) | 0.26 (29; 60) and 0.27 (17; 58) |
+
+On slow uplinks the window accepts 13% fewer sessions than the rate did. The doubling let a flood through whose announcements reached the members after their closes.
+
+`python -m benchmarks.overload_nodes`: 12 node processes for 150 s, one run each, on a shared host at a load average of 70 to 150. No session was refused, and every acknowledged input was counted.
+
+| Case | Offered | Completed | Missed inputs | Slowest result, s | A lone result before; 30 s after, s | Memory; disk, MB |
+|---|---|---|---|---|---|---|
+| 10 Mbit/s, 4,000 lanes | 0.25 | 0.25 | 0 of 468 | 17 | 1.9; 1.4 | 223; 44 |
+| | 0.33 | 0.23 | 1 of 420 | 40 | 1.6; 1.4 | 224; 42 |
+| | 0.8 | 0.26 | 3 of 480 | 43 | 1.9; 1.5 | 230; 45 |
+| | 2.7 | 0.28 | 0 of 504 | 38 | 1.8; 1.4 | 231; 54 |
+| One core, 2,000 lanes | 0.33 | 0.25 | 1 of 456 | 27 | 1.6; 1.1 | 206; 24 |
+| | 10 | 0.32 | 1 of 588 | 26 | 1.5; 1.3 | 211; 29 |
+
+Other processes shared that core, twice as many in the first of its rows. So those rows show no collapse, but not the peak rate.
+
+*Not built:* reports of late requests to the home shard, as in a grace period. They would save the slowest members' inputs, but a member that pauses after its report would delay the close of a burst.
+A backlog of over 120 s, or an organizer that ignores its throttle, can still have a session refused.
