@@ -15,6 +15,7 @@ All screens were judged by a model from screenshots and browser tests. No carrie
 
 The tab keeps one fact, a file that was not accepted. Its text is rebuilt from the status at each poll, and an uncertain failure ends as soon as a newer request is stored.
 The first version left a green "You have approved" below an orange "Waiting". A green message now means only that the latest request holds.
+A wrong guess was that a request ends at the close. A light member's can stay `sending` while the closed session is delayed, and the page promised that it "will replace" the earlier file. It now says that it may be too late.
 
 ## Terms
 

@@ -1,5 +1,6 @@
 """A carrier without a node or a command line, from its invitation to its position over three periods."""
 
+import contextlib
 import io
 import re
 import statistics
@@ -9,6 +10,7 @@ import openpyxl
 import pytest
 from playwright.sync_api import expect
 
+from peermean.errors import UnavailableError
 from tests.app.support import run_app
 from tests.dashboard.carrier import (
     MILES,
@@ -25,9 +27,11 @@ from tests.dashboard.support import (
     download_file,
     drop_file,
     get_rows,
+    submit_file,
     submit_peer_costs,
 )
 from tests.light.test_light_commands import approve_changes, approve_proposal
+from tests.node.pauses import pause_nodes
 from tests.node.support import TIMEOUT_SECONDS, wait_until
 
 MEMBER_NAME = "small-carrier"
@@ -95,6 +99,16 @@ def submit_export(page, period):
     )
 
 
+def close_during_correction(page, cluster, organizer, session_id):
+    with pause_nodes(cluster.nodes[5:]):
+        submit_file(page, f"lane,cost\n{OWN_LANES[0]},2500\n", "correction.csv")
+        expect(page.locator(".input-state")).to_contain_text(re.compile("Waiting.*Keep this computer on"))
+        with contextlib.suppress(UnavailableError):  # Too few neighbors may be running to store the close.
+            organizer.close_session(session_id)
+        expect(page.locator(".input-state")).to_contain_text(re.compile("may be too late|Too late"))
+    expect(page.locator(".input-state")).to_contain_text("Too late. “correction.csv”")
+
+
 def test_carrier_joins_submits_its_exports_and_reads_its_position(browser, cluster, clients, tmp_path):
     organizer, differences = clients[0], {}
     submit_peer_costs(
@@ -113,6 +127,8 @@ def test_carrier_joins_submits_its_exports_and_reads_its_position(browser, clust
             session_id = organizer.create_session(spec)
             submit_export(page, period)
             submit_market_costs(clients, session_id, period)
+            if period == PERIODS[-1]:
+                close_during_correction(page, cluster, organizer, session_id)
             organizer.close_session(session_id)
             result = organizer.wait_for_result(session_id, TIMEOUT_SECONDS)
             assert MEMBER_NAME in result.counted
@@ -124,6 +140,9 @@ def test_carrier_joins_submits_its_exports_and_reads_its_position(browser, clust
 
         expect(get_rows(page, "Lanes").get_by_role("button").nth(len(OWN_LANES) - 1)).to_have_text(
             OWN_LANES[-1]
+        )
+        expect(page.locator(".input-state")).to_contain_text(
+            re.compile("loads 2026-11.xlsx.* in this result")
         )
         lane = next(name for name in OWN_LANES if name in means)
         cells = get_rows(page, "Lanes").filter(has_text=lane).locator("td")

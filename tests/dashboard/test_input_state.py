@@ -51,6 +51,7 @@ def test_retried_submission_waits_with_its_reason_and_then_counts(page, cluster,
             expect_state(page, "Waiting. “<i>März.csv” of TIME is not confirmed yet. ...“first.csv” of TIME")
         expect(get_state(page)).to_contain_text(clients[0].get_session(session_id).latest_request.reason[1:])
         expect(get_state(page)).to_contain_text("Keep your node running.")
+        expect(page.get_by_text("These costs are not confirmed yet.")).to_be_visible()
         expect(get_state(page).get_by_role("progressbar")).to_be_visible()
         expect(page.locator("main .success")).to_have_count(0)
         expect(page.locator("nav [aria-current]")).to_contain_text("pending")
@@ -103,6 +104,33 @@ def test_lost_answer_is_an_error_only_until_the_file_is_known_to_be_stored(page,
     clients[0].close_session(session_id)
     expect_state(page, "“second.csv” of TIME is in this result.")
     assert "may or may not" not in page.locator("main").inner_text()
+
+
+@pytest.mark.parametrize(
+    ("state", "expected"),
+    [
+        ("queued", "Queued. “b.csv” of TIME is not confirmed yet. Some cause. ...Keep your node running."),
+        ("unconfirmed", "Not confirmed. “b.csv” of TIME ...This page will say whether it counts."),
+        ("failed", "Failed. “b.csv” of TIME does not count. Some cause. “first.csv” of TIME still counts."),
+        ("replaced", "Replaced. “b.csv” of TIME does not count. Some cause."),
+    ],
+)
+def test_request_that_does_not_hold_is_never_green(page, clients, state, expected):
+    def replace_request(route):
+        session = route.fetch().json()
+        fields = {
+            "file_name": "b.csv",
+            "state": state,
+            "reason": "some cause",
+            "may_switch_off": state != "queued",
+        }
+        route.fulfill(json=session | {"latest_request": session["latest_request"] | fields})
+
+    session_id = open_committed_session(page, clients, state, 300 + sum(state.encode()) % 97)
+    page.route(re.compile(rf"/sessions/{session_id}\??$"), replace_request)
+    expect_state(page, expected)
+    expect(page.locator("main .success")).to_have_count(0)
+    page.unroute_all(behavior="wait")
 
 
 def test_report_of_a_file_lasts_only_as_long_as_its_submission(page, clients):

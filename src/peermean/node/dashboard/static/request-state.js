@@ -33,8 +33,9 @@ function createProgressGuidance(session) {
   const { latest_request: request, committed_request: committed } = session;
   const text =
     `${describeRequest(request)} is not confirmed yet. ${formatSentence(request.reason)}` +
+    (session.status === "open" ? "" : "The session has closed, so it may be too late. ") +
     (committed && committed.kind !== "withdrawal"
-      ? `It will replace ${describeRequest(committed).replace(/^Your/, "your")}. `
+      ? `Once confirmed, it replaces ${describeRequest(committed).replace(/^Your/, "your")}. `
       : "");
   const progress = createElement("progress", { value: request.progress, "aria-label": "Sending" });
   const advice = createElement("b", {}, request.may_switch_off ? "You may switch off." : describeRunningDuty());

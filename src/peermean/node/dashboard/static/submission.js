@@ -51,6 +51,7 @@ export function createSubmissionCard(initialSession, refreshState) {
   const [absenceNote, output] = [createNote(), createElement("div")];
   const withdrawButton = createActionButton("Withdraw", output, withdrawSubmission, { hidden: true, subject });
   const standingNote = createNote("Your standing submission is pending. Withdraw to stop it for this period.");
+  const pendingNote = createElement("p", { class: "muted", hidden: true }, "These costs are not confirmed yet.");
   let session = initialSession;
   let isStandingPending = false;
   let etag; // Undefined before the first answer, and null without a submission.
@@ -78,6 +79,8 @@ export function createSubmissionCard(initialSession, refreshState) {
     withdrawButton.hidden = status !== "open" || !mayHaveInput || isWithdrawing;
     // Without a stored submission, a pending input is a withdrawal, or one that this node has lost.
     absenceNote.hidden = inputState === "pending";
+    pendingNote.hidden =
+      etag == null || !["queued", "sending", "unconfirmed"].includes(request?.state) || request.kind === "withdrawal";
     standingNote.hidden = etag !== null || !isStandingPending;
   }
 
@@ -111,6 +114,13 @@ export function createSubmissionCard(initialSession, refreshState) {
     updateControls();
   }
 
-  const element = createCard("Your submission", content, standingNote, createToolbar(withdrawButton), output);
+  const element = createCard(
+    "Your submission",
+    pendingNote,
+    content,
+    standingNote,
+    createToolbar(withdrawButton),
+    output,
+  );
   return { element, update, poll };
 }
