@@ -19,8 +19,8 @@ from tests.network.harness import Endpoint, introduce_endpoints, run_with_networ
 SHARE_SIZE = INITIAL_SIZE // 4
 
 
-def create_state(queue_ms, segment_count=50, is_recovering=False):
-    return TcpState(3 * is_recovering, 0, segment_count, 1000 * (60 + queue_ms), 1, 60_000)
+def create_state(queue_ms, acknowledged_bytes=1, is_recovering=False):
+    return TcpState(3 * is_recovering, 0, 50, 1000 * (60 + queue_ms), acknowledged_bytes, 60_000)
 
 
 class FakeLink:
@@ -114,30 +114,44 @@ async def test_one_slow_peer_leaves_half_of_the_window_to_the_others(network):
     await acknowledge_until([slow], lambda: started.count("slow") == 3)
 
 
+@run_with_network
+async def test_round_trip_of_a_link_that_has_only_started_is_ignored(network):
+    (*started_links, sending_link, waiting_link), _ = create_links(5)
+    samples = []
+    sending_link._scheduler.window.record_sample = lambda *arguments: samples.append(arguments[-1])
+    for link in (*started_links, sending_link, waiting_link):
+        link.state = create_state(0)
+        link.send_frame("share")
+    await wait_until(lambda: samples)
+    sending_link.state = create_state(200, acknowledged_bytes=SHARE_SIZE // 2)
+    await wait_until(lambda: samples[-1] == [sending_link.state])
+
+
 def run_rounds(window, states, count=1, demanded_bytes=None):
     for _ in range(count):
         window.record_sample(0.1, window.size, demanded_bytes or window.size, states)
     return window.size
 
 
-def test_window_follows_the_queue_that_all_fresh_links_have():
-    assert run_rounds(UploadWindow(), [create_state(0)]) == 2 * INITIAL_SIZE
+def test_window_follows_the_queue_that_all_links_have():
+    assert run_rounds(UploadWindow(), [create_state(0)]) == 4 * INITIAL_SIZE
     assert INITIAL_SIZE < run_rounds(UploadWindow(), [create_state(20), create_state(900)]) < 2 * INITIAL_SIZE
-    assert run_rounds(UploadWindow(), [create_state(0, segment_count=10), create_state(200)]) < INITIAL_SIZE
+    assert run_rounds(UploadWindow(), [create_state(70), create_state(200)]) < INITIAL_SIZE
 
 
 def test_window_competes_with_a_foreign_queue_until_packets_are_lost():
     window = UploadWindow()
     assert run_rounds(window, [create_state(200)], 2) == MIN_SIZE
-    assert run_rounds(window, [create_state(200)], 4) > INITIAL_SIZE
-    assert run_rounds(window, [create_state(200, is_recovering=True)], 8) == MIN_SIZE
+    assert run_rounds(window, [create_state(200)], 9) == MIN_SIZE
+    assert run_rounds(window, [create_state(200)], 5) > INITIAL_SIZE
+    assert run_rounds(window, [create_state(200, is_recovering=True)], 10) == MIN_SIZE
     size = run_rounds(window, [create_state(0)])
     assert run_rounds(window, [create_state(200)]) < size
 
 
 def test_unused_window_does_not_grow_and_follows_an_uplink_that_has_become_slower():
     window = UploadWindow()
-    size = run_rounds(window, [create_state(0)], 6)
+    size = run_rounds(window, [create_state(0)], 3)
     assert run_rounds(window, [create_state(0)], demanded_bytes=4 * INITIAL_SIZE) == size
     assert run_rounds(window, [create_state(200)], demanded_bytes=4 * INITIAL_SIZE) == 2 * INITIAL_SIZE
 

@@ -12,6 +12,7 @@ import asyncio
 import math
 import time
 from collections.abc import Callable
+from operator import attrgetter
 
 from peermean.network.link import Link
 from peermean.network.tcp_state import TcpState
@@ -20,6 +21,8 @@ from peermean.network.upload_window import INITIAL_SIZE, UploadWindow
 MIN_SCHEDULED_SIZE = 4096
 MAX_LINK_CHARGE = 2**18
 """More bytes on one link mostly wait for its congestion window, while further links could fill the uplink."""
+MIN_FRESH_BYTES = 2**15
+"""The kernel's smoothed round trip shows the present queue once a link's upload has delivered this much."""
 POLL_SECONDS = 0.01
 SIZE_WEIGHT = 16
 
@@ -32,6 +35,8 @@ class UploadScheduler:
         self._started_bytes = 0
         self._outstanding_bytes: dict[Link, int] = {}
         """As of the latest poll, with the frames that were started since."""
+        self._fresh_offsets: dict[Link, int] = {}
+        """For each of those links, the `acknowledged_bytes` from which its round trip is fresh."""
         self._stalled_links: set[Link] = set()
         self._used_bytes = 0
         """Of the window."""
@@ -117,7 +122,7 @@ class UploadScheduler:
                 break
 
     def _poll_links(self) -> list[TcpState]:
-        """Return the states of the links that are sending."""
+        """Return the states of the sending links with a fresh round trip, or else of the slower half."""
         states = {link: link.read_tcp_state() for link in self._outstanding_bytes}
         sizes = {
             link: size for link, state in states.items() if (size := link.count_outstanding_bytes(state))
@@ -125,4 +130,13 @@ class UploadScheduler:
         self._outstanding_bytes, self._polled_at_seconds = sizes, time.monotonic()
         self._stalled_links = {link for link in sizes if states[link].is_stalled}
         self._used_bytes = sum(self._compute_charge(link, size) for link, size in sizes.items())
-        return [states[link] for link in sizes.keys() - self._stalled_links]
+        offsets = self._fresh_offsets = {
+            link: self._fresh_offsets.get(link, states[link].acknowledged_bytes + MIN_FRESH_BYTES)
+            for link in sizes
+        }
+        sending_links = sizes.keys() - self._stalled_links
+        fresh_states = [
+            states[link] for link in sending_links if states[link].acknowledged_bytes >= offsets[link]
+        ]
+        all_states = sorted(map(states.__getitem__, sending_links), key=attrgetter("queue_seconds"))
+        return fresh_states or all_states[len(all_states) // 2 :]

@@ -16,20 +16,21 @@ INITIAL_SIZE = 768 * 2**10
 MIN_SIZE = 192 * 2**10
 MAX_SIZE = 2**28
 MAX_ROUND_SECONDS = 0.5
-EMPTY_QUEUE_SECONDS = 0.005
+EMPTY_QUEUE_SECONDS = 0.004
 TARGET_QUEUE_SECONDS = 0.05
 """With less, members that upload to each other leave their uplinks idle."""
 LONG_QUEUE_SECONDS = 3 * TARGET_QUEUE_SECONDS
+MAX_YIELD_SECONDS = 1.0
+"""Before the window competes. With short frames, the smoothed round trips lag by almost as long."""
 MIN_BYTES_PER_SECOND = 64 * 2**10
 """Below this rate, the peers are slow rather than the uplink."""
 MAX_RECOVERY_SHARE = 0.3
 """Of a round, for the mean link."""
 FAST_FACTOR = 2.0
+EMPTY_GROWTH_FACTOR = 4.0
 GROWTH_FACTOR = 1.15
 COMPETING_GROWTH_FACTOR = 1.5
 SHRINK_FACTOR = 0.8
-INITIAL_SEGMENT_COUNT = 10
-"""TCP starts with this many after a pause. A link with more in flight has measured its round trip since."""
 
 
 @dataclass
@@ -45,22 +46,22 @@ class _Round:
 class UploadWindow:
     def __init__(self) -> None:
         self.size = INITIAL_SIZE
-        self._is_competing = False
+        self._yielded_seconds = 0.0
+        """The time at `MIN_SIZE` since the queue was last short."""
         self._round = _Round()
 
     def record_sample(
         self, seconds: float, acknowledged_bytes: int, demanded_bytes: int, states: Collection[TcpState]
     ) -> None:
-        """`demanded_bytes` is `size` while frames wait, or else the used part. Pass no stalled `states`."""
+        """`demanded_bytes` is `size` while frames wait, or else the used part of the window."""
         current = self._round
         current.seconds += seconds
         current.acknowledged_bytes += acknowledged_bytes
         current.max_demanded_bytes = max(current.max_demanded_bytes, demanded_bytes)
         if states:
-            fresh_states = [item for item in states if item.unacknowledged_segments > INITIAL_SEGMENT_COUNT]
             current.sample_count += 1
             # Only the own uplink's queue delays every link.
-            current.total_queue_seconds += min(item.queue_seconds for item in fresh_states or states)
+            current.total_queue_seconds += min(item.queue_seconds for item in states)
             current.total_recovery_share += sum(item.is_recovering for item in states) / len(states)
         if current.acknowledged_bytes >= self.size or current.seconds >= MAX_ROUND_SECONDS:
             factor, self._round = self._choose_factor(current), _Round()
@@ -70,12 +71,12 @@ class UploadWindow:
     def _choose_factor(self, ended: _Round) -> float:
         queue_seconds = ended.total_queue_seconds / max(ended.sample_count, 1)
         if queue_seconds < TARGET_QUEUE_SECONDS:
-            self._is_competing = False
-            return FAST_FACTOR if queue_seconds < EMPTY_QUEUE_SECONDS else GROWTH_FACTOR
+            self._yielded_seconds = 0.0
+            return EMPTY_GROWTH_FACTOR if queue_seconds < EMPTY_QUEUE_SECONDS else GROWTH_FACTOR
         if ended.acknowledged_bytes < MIN_BYTES_PER_SECOND * ended.seconds:
             return FAST_FACTOR
-        self._is_competing |= self.size == MIN_SIZE
-        if not self._is_competing:
+        self._yielded_seconds += ended.seconds if self.size == MIN_SIZE else 0.0
+        if self._yielded_seconds < MAX_YIELD_SECONDS:
             return 1 / FAST_FACTOR if queue_seconds > LONG_QUEUE_SECONDS else SHRINK_FACTOR
         has_loss = ended.total_recovery_share >= MAX_RECOVERY_SHARE * ended.sample_count
         return SHRINK_FACTOR if has_loss else COMPETING_GROWTH_FACTOR
