@@ -39,15 +39,14 @@ class LightFuzzer:
         self._generator.identifiers = [bytes.fromhex(session_id)]
         for member in cheating_nodes:
             self._intercept_frames(member)
-        start_process = simulation.start_process
+        restart = simulation.restart
 
-        def start_intercepted_process(member, key):
-            record = start_process(member, key)
+        def restart_intercepted(member):
+            restart(member)
             if member == cheater:
                 self._intercept_frames(member)
-            return record
 
-        simulation.start_process = start_intercepted_process
+        simulation.restart = restart_intercepted
         for submission in (None, simulation.markets[session_id].get_submission(cheater)):
             simulation.start_light_request(cheater, session_id, submission)
             simulation.run_for(2)

@@ -186,7 +186,7 @@ def test_next_command_sends_a_request_that_was_only_stored(cluster, client, tmp_
     session_id, file = open_session(cluster, "stored only"), tmp_path / "März.csv"
     file.write_bytes(create_file(710))
     with pytest.raises(RequestQueuedError, match="peermean session status"):
-        client.submit_file(session_id, file, wait_seconds=0)
+        client.submit_file(session_id, file, allow_repeat=True, wait_seconds=0)
     session = client.get_session(session_id)
     assert (session.input_state, session.latest_request) == ("committed", session.committed_request)
     assert session.latest_request.file_name == file.name
@@ -196,9 +196,9 @@ def test_next_command_sends_a_request_that_was_only_stored(cluster, client, tmp_
 
 def test_stored_correction_is_dropped_if_the_next_command_follows_the_close(cluster, client):
     session_id = open_session(cluster, "stored too long")
-    client.submit_file(session_id, create_file(720))
+    client.submit_file(session_id, create_file(720), allow_repeat=True)
     with pytest.raises(RequestQueuedError):
-        client.submit_file(session_id, create_file(730), wait_seconds=0)
+        client.submit_file(session_id, create_file(730), allow_repeat=True, wait_seconds=0)
     close_session(cluster, session_id)
     session = client.get_session(session_id)
     assert (session.latest_request.state, session.committed_request.kind) == ("dropped", "submission")
@@ -210,7 +210,7 @@ def test_queued_request_of_a_restored_copy_does_not_undo_a_later_withdrawal(clus
     state_directory, session_id = load_config(config_file).state_directory, open_session(cluster, "stale")
     with Client.from_config(config_file) as client:
         with pytest.raises(RequestQueuedError):
-            client.submit_file(session_id, create_file(740), wait_seconds=0)
+            client.submit_file(session_id, create_file(740), allow_repeat=True, wait_seconds=0)
         shutil.copytree(state_directory, tmp_path / "backup")
         client.withdraw_input(session_id)
         shutil.rmtree(state_directory)

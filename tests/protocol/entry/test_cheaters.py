@@ -46,7 +46,9 @@ def session_id(network):
 
 def set_dealer_class(network, dealer_class):
     dealing_class = type("CheatingDealing", (InputDealing,), {"dealer_class": dealer_class})
-    network.get_component(OWNER).submitter.dealing_class = dealing_class
+    submitter = network.get_component(OWNER).submitter
+    submitter.dealing_class = dealing_class
+    submitter._handle_invalid_share = lambda *_: None  # An honest owner would end the attempt.
 
 
 def create_split_dealer(false_indexes):
