@@ -6,11 +6,12 @@ alone: under overload, that would multiply the load.
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import islice
 
 from peermean.crypto.field import ELEMENT_SIZE
 from peermean.crypto.sharing.dealer import Dealer
-from peermean.crypto.sharing.parameters import GROUP_THRESHOLD, PRIVACY_THRESHOLD, READ_QUORUM, SHARE_COUNT
+from peermean.crypto.sharing.parameters import GROUP_THRESHOLD, READ_QUORUM, SHARE_COUNT
 from peermean.crypto.sharing.receipts import RECEIPT_SIZE, extract_tag
 from peermean.crypto.sharing.verifier import Evidence
 from peermean.decoding import ProtocolViolationError
@@ -21,7 +22,7 @@ from peermean.protocol.core.timeouts import (
     MIN_ROUND_TRIP_SECONDS,
     PROBE_INTERVAL_SECONDS,
 )
-from peermean.protocol.entry.context import CONCURRENT_SHARING_COUNT, EntryContext, estimate_upload_seconds
+from peermean.protocol.entry.context import EntryContext, estimate_upload_seconds
 from peermean.protocol.entry.frames import (
     BUSY_REASON,
     Cause,
@@ -32,12 +33,16 @@ from peermean.protocol.entry.frames import (
     Share,
 )
 from peermean.protocol.entry.header import Header, SharingId
+from peermean.protocol.liveness.clock import TIMER_PRECISION_SECONDS
 
 MAX_OFFSET_BYTES_PER_FRAME = 8 * 2**20
 """In a `Certify`. The verifier requests the other offsets."""
 MIN_RECEIPT_WAIT_SECONDS = MIN_ROUND_TRIP_SECONDS / 4
 """After the 36th receipt, a dealer waits as long again. Each further one saves an offset per verifier."""
-MAX_RECEIPT_WAIT_COUNT = 4
+MAX_WAIT_FACTOR = 3
+"""Times the first 36 receipts' time, for all others. Shares that leave in turn need 1.4 times that."""
+MAX_SLOWNESS_FACTOR = 10
+"""Of an uplink, against `estimate_upload_seconds`. Latency makes a short sharing look slower."""
 MAX_LOAD_SECONDS = INPUT_CALL_SECONDS / 10
 """The most that slow receipts add to a wait, besides the upload. An outage may have delayed them."""
 MAX_STALL_SECONDS = INPUT_CALL_SECONDS / 2
@@ -90,6 +95,8 @@ class Distribution:
         """By share index, of the first receipt or rejection, the earliest first."""
         self._verifiers: dict[int, _VerifierState] = {}
         self.started_at_seconds = context.services.clock.get_seconds()
+        self._receipt_at_seconds = self.started_at_seconds
+        """Of the latest one from the read quorum on."""
         self._started_at_monotonic_seconds = context.services.host.get_monotonic_seconds()
         self._probes_at_seconds = self.started_at_seconds + IDLE_ROUND_SECONDS
         """When the holders without a receipt are next asked about losses that only they have seen."""
@@ -129,10 +136,13 @@ class Distribution:
         self._awaited_holders.discard(holder)
         if len(self.receipts) < READ_QUORUM:
             return
+        self._receipt_at_seconds = self._context.services.clock.get_seconds()
         if not had_quorum:
             self._handle_quorum()
-        if self._awaited_holders <= self._context.probes.unanswered_holders:
-            self._await_silent_holders()
+        if self._awaited_holders <= self._stream_holders & self._context.probes.unanswered_holders:
+            self._complete_receipts()
+        elif not had_quorum:
+            self._await_receipts(self._receipt_at_seconds - self.started_at_seconds)
 
     def handle_evidence_request(self, verifier: int, request: EvidenceRequest) -> None:
         """Answer a verifier's first request at once, and later ones with the next `send_frames`."""
@@ -164,52 +174,42 @@ class Distribution:
         self.quorum_seconds = max(seconds, min(with_stalls, MAX_STALL_SECONDS))
         upload_seconds = estimate_upload_seconds(SHARE_COUNT * self._offset_bytes)
         self._context.upload_time_share = min(seconds / upload_seconds, 1.0)
-        if self._awaited_holders:
-            max_seconds = MAX_LOAD_SECONDS + CONCURRENT_SHARING_COUNT * upload_seconds
-            wait_seconds = min(max(seconds, MIN_RECEIPT_WAIT_SECONDS), max_seconds)
-            self._await_receipts(wait_seconds, MAX_RECEIPT_WAIT_COUNT)
 
-    def _await_silent_holders(self) -> None:
-        """They have not answered a probe. Wait as long as their offsets would take at the rate so far."""
-        clock = self._context.services.clock
-        if index_count := self.shard.count_share_indexes(self._awaited_holders - self._stream_holders):
-            offset_seconds = (clock.get_seconds() - self.started_at_seconds) / (
-                SHARE_COUNT - PRIVACY_THRESHOLD
-            )
-            clock.call_later(GROUP_THRESHOLD * index_count * offset_seconds, self._complete_receipts)
-        else:
+    def _await_receipts(self, quorum_seconds: float) -> None:
+        """Wait until no receipt has come for as long as the missing offsets would take to the verifiers.
+
+        A holder that has answered its probe also gets `quorum_seconds` again, within `MAX_LOAD_SECONDS`.
+        """
+        clock, quorum_at_seconds = self._context.services.clock, self.started_at_seconds + quorum_seconds
+        due_seconds = self._receipt_at_seconds + self._estimate_offset_seconds()
+        if not self._awaited_holders <= self._context.probes.unanswered_holders:
+            min_seconds = min(max(quorum_seconds, MIN_RECEIPT_WAIT_SECONDS), MAX_LOAD_SECONDS)
+            due_seconds = max(due_seconds, quorum_at_seconds + min_seconds)
+        due_seconds = min(
+            due_seconds, quorum_at_seconds + MAX_LOAD_SECONDS + MAX_WAIT_FACTOR * quorum_seconds
+        )
+        remaining_seconds = due_seconds - clock.get_seconds()
+        if self.is_complete or remaining_seconds <= TIMER_PRECISION_SECONDS:
             self._complete_receipts()
-
-    def _await_receipts(self, wait_seconds: float, wait_count: int) -> None:
-        """Wait half of `wait_seconds` at a time: twice, and then while receipts save long uploads."""
-        receipt_count = len(self.receipts)
-
-        def handle_timeout() -> None:
-            is_first = wait_count == MAX_RECEIPT_WAIT_COUNT
-            if self.is_complete:
-                return
-            is_useful = self._estimate_offset_seconds() > MIN_ROUND_TRIP_SECONDS
-            if wait_count > 1 and (is_first or (is_useful and len(self.receipts) > receipt_count)):
-                self._await_receipts(wait_seconds, wait_count - 1)
-            else:
-                self._extend_receipt_wait()
-
-        self._context.services.clock.call_later(wait_seconds / 2, handle_timeout)
-
-    def _extend_receipt_wait(self) -> None:
-        """If the missing offsets are large, wait as long as their upload to the verifiers would take."""
-        clock, upload_seconds = self._context.services.clock, self._estimate_offset_seconds()
-        if upload_seconds > clock.round_trip_seconds:
-            max_seconds = max(
-                DOWN_ROUND_TRIPS * clock.round_trip_seconds, self._context.upload_time_share * upload_seconds
-            )
-            clock.call_later(min(upload_seconds, max_seconds), self._complete_receipts)
-        else:
-            self._complete_receipts()
+        else:  # A further receipt can also shorten the wait.
+            delay_seconds = min(remaining_seconds, max(quorum_seconds / 4, MIN_RECEIPT_WAIT_SECONDS))
+            clock.call_later(delay_seconds, partial(self._await_receipts, quorum_seconds))
 
     def _estimate_offset_seconds(self) -> float:
-        index_count = self.shard.count_share_indexes(self._awaited_holders - self._stream_holders)
-        return estimate_upload_seconds(GROUP_THRESHOLD * index_count * self._offset_bytes)
+        """Return the upload of the awaited holders' offsets to the verifiers, at the rate observed so far."""
+        clock, elapsed_seconds = (
+            self._context.services.clock,
+            self._receipt_at_seconds - self.started_at_seconds,
+        )
+        offset_count = GROUP_THRESHOLD * self.shard.count_share_indexes(
+            self._awaited_holders - self._stream_holders
+        )
+        confirmed_count = len(self.receipts.keys() - self._dealer.commitment.stream_indexes)
+        upload_seconds = estimate_upload_seconds(offset_count * self._offset_bytes)
+        seconds = min(elapsed_seconds * offset_count / confirmed_count, MAX_SLOWNESS_FACTOR * upload_seconds)
+        if upload_seconds > clock.round_trip_seconds:  # On a fast uplink, the verifiers still store them.
+            return max(seconds, min(upload_seconds, DOWN_ROUND_TRIPS * clock.round_trip_seconds))
+        return seconds
 
     def _complete_receipts(self) -> None:
         if not self.is_complete:
