@@ -71,7 +71,7 @@ Three refusals alone do not suffice, because gateways that lack a new member's v
 
 | Resource | Bound |
 |---|---|
-| A gateway's connections | One per member, 256 in all, each for 30 s. At the limit, a member with 5 s more recent usage yields |
+| A gateway's connections | One per member, 256 in all, each until it is unused for 30 s. At the limit, a member with 5 s more recent usage yields |
 | One connection | 2 MiB/s, 1,000 frames/s, frames of 256 KiB, and 4 MiB unsent |
 | Queries | 4 pending per member, the lightest user first, with a fifth of the node's time |
 | Forwarded to one node, for all light members | 2 MiB/s per gateway, counting 2.5 KB more per segment. That stays below the link's own limits. A heavy user may fill only half of its burst |

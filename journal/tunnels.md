@@ -19,7 +19,7 @@ Both are solved in `Services.send_frame`, below the components. A model wrote th
 | **A reliable stream through one relay at a time** | It has the contract of a link, so no component knows of it |
 
 Every member with an address has a link to both ends. Segments are encrypted under the ends' pairwise key, which authenticates them as a signature would.
-The sender first asks 3 relays for the receiver's state, and uses the one that answers first. It prefers the two ends' neighbors. After a timeout, the next relay gets the unacknowledged segments.
+The sender first asks 3 relays for the receiver's state, and uses the one that answers first. It prefers the two ends' neighbors. After a timeout it [probes other relays](uplinks.md#tunnels), and the first to answer gets the unacknowledged segments.
 
 A frame takes 2 hops, and the first one of a process 6. So components still prefer linked peers: a dealer awaits no receipt from a tunnel, and fetches ask such sources last.
 Probes do not use tunnels, so an end learns of the other's restart only with the next frame.
@@ -38,7 +38,7 @@ With 1,000 full and 9,000 light members, a light entry took about 3,500 tunneled
 
 So a lost reply whose request was acknowledged waits for the light member's next message. Each of its waits repeats a request or a probe, and a new one must do so too.
 
-A light member's tunnels share one uplink, so their timeouts start when the earlier segments would have left it at 20 Mbit/s. Without that, 5.2 MB took 9.1 MB on such a link.
+A light member's tunnels share one uplink, so they share [a window per gateway](uplinks.md#tunnels). With independent timeouts, 5.2 MB took 9.1 MB at 20 Mbit/s.
 
 | One run each, on a shared host | Before | After |
 |---|---|---|
@@ -58,7 +58,7 @@ The bytes hardly fell, because three quarters of them are the shares, which cros
 | A fragmented frame | 30 MiB, which fits a link's queue. A larger or nested one is a protocol violation |
 | Incomplete frames | One per peer, and 120 MiB together. The oldest is evicted, and reported as lost |
 | A tunnel's queue | 31 MiB per peer, for 30 s without progress. More is reported as lost |
-| In flight | 1 MiB, in segments of 128 KiB |
+| In flight | 256 KiB per tunnel and per relay, in segments of 128 KiB |
 | Forwarded by one relay | 2 MiB/s per source and 8 MiB/s per destination, after a burst of 2 s |
 
 On 9 node processes, a session of 24,000 lanes with medians and prices finished 1.1 s after its close, with 190 MB sent per node and 557 MB of memory at most (one run on 4 shared cores).

@@ -74,6 +74,21 @@ With 24 nodes, 24 light members and one paused node, the last row cut the offset
 On node processes, 24 nodes and 72 light members with 40 new topics were acknowledged after 175 s, and all were counted (`benchmarks.burst --light-batches`, emulated links).
 The busiest node sent 257 MB before the close, which takes 103 s; about a fifth were earlier lane masks. The nodes awaited a core for 81% of the time.
 
+## Late receipts
+
+A holder without a receipt costs six offsets. A dealer used to wait once or twice the time of its first 36 receipts, and then for an upload at 20 Mbit/s, even for one index.
+It now waits, from the latest receipt on, as long as the missing offsets would take at the rate that it has observed. For one index that is an eighth of its upload.
+
+| Last acknowledgement, s | Before | After |
+|---|---|---|
+| 64 simulated nodes; 3 paused, and 2 that answer probes but give no receipts | 7.7 | 7.3 |
+| 24 simulated nodes and 24 light members; 1 paused | 13.0 | 13.1 |
+| 32 node processes on emulated links, 20 sessions, twice, at a load average of 200 | 20.3; 19.6 | 18.0; 18.1 |
+
+The offsets for verifiers stayed the same. In the last row, the median acknowledgement of a lone request rose from 1.0 to 1.4 s; the wait was then checked only every 100 ms, and is now checked every 25 ms. That was not measured again.
+
+An issuer that is dealing a lane mask also says that it is busy, because its owners' own sharings do not show that load. This was not measured by itself.
+
 ## Wrong guesses
 
 - The gateways' quotas, which drop segments, looked like the cause. At 20 Mbit/s they hardly apply, and they are unchanged.

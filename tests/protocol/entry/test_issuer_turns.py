@@ -3,6 +3,7 @@
 import pytest
 
 from peermean.protocol.entry import frames, input_dealing, issuer_turns
+from peermean.protocol.entry.lane_dealing import LaneDealing
 from peermean.protocol.register.attempts import WriteResult
 from peermean.testing.entry_network import EntryNetwork
 from tests.protocol.entry.support import OWNER, alter_type, drop_type, list_issuers, record_type
@@ -61,6 +62,21 @@ def test_short_request_passes_long_ones(network):
     for owner, length in enumerate([issuer_turns.WINDOW_LENGTH] * 3 + [1]):
         turns.add_request((owner, b""), length, lambda owner=owner: started_keys.append(owner))
     assert started_keys == [0, 1, 3]
+
+
+@pytest.mark.parametrize("deals_lane_mask", [False, True])
+def test_late_issuer_says_that_it_is_busy_only_if_it_has_further_work(deals_lane_mask):
+    network = EntryNetwork(9)
+    (session_id,), issuer = open_sessions(network, 1), list_issuers(network)[0]
+    entry = network.get_component(issuer)
+    withheld_shares = drop_type(network, issuer, frames.Share)
+    rejections = record_type(network, issuer, frames.Rejection)
+    if deals_lane_mask:
+        scope = entry.context.create_scope((session_id,), issuer, 1, masked_shard_index=0)
+        network.run_on_member(issuer, lambda _: LaneDealing(entry.context, entry.distributions, scope))
+    network.check_committed(network.submit_input(OWNER, session_id))
+    assert withheld_shares
+    assert any(frame.reason == frames.BUSY_REASON for _, frame in rejections) == deals_lane_mask
 
 
 def test_issuer_that_stays_busy_is_replaced():

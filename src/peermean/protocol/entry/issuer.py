@@ -116,13 +116,21 @@ class Issuer:
             mask.distribution.send_frames(challenge.verifiers)
         if challenge.verifiers:
             self._turns.record_owner_sharing(key)
-            # A light member's own sharing does not show the load on the nodes' uplinks.
-            is_busy = self._context.roster.is_light(owner) or self._turns.is_contended(key)
-            if is_busy and not mask.distribution.is_complete:
+            if not mask.distribution.is_complete and self._is_busy(key):
                 raise RefusalError(Cause.UNAVAILABLE, BUSY_REASON)
 
     def handle_release(self, owner: int, release: MaskRelease) -> None:
         self._delete_mask((owner, release.request_id))
+
+    def _is_busy(self, key: RequestKey) -> bool:
+        """Return whether this uplink has more work than the owner's own sharing shows it.
+
+        A light member's shows none. This member's own input does not count, so a slow issuer is replaced.
+        """
+        has_lane_mask = any(
+            item.header.scope.is_lane_mask and not item.is_complete for item in self._distributions.values()
+        )
+        return has_lane_mask or self._context.roster.is_light(key[0]) or self._turns.is_contended(key)
 
     def _admit_scope(self, scope: Scope) -> None:
         """Charge the owner's budget for one mask, or raise."""
