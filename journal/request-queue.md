@@ -55,6 +55,24 @@ But the source has grown by about 1,000 lines: the status, the test for a blocke
 
 A backlog batches by itself only once an owner's own entry is slow. Until then each lone entry costs the holders nine times a batched one.
 
+## Measurements
+
+These ran on node processes, on 32 cores that other work kept at a load average of 60 to 260. They include the changes to gateways, issuers and lane masks of the same release, so they do not show the queue's gain alone.
+
+| Case | 0.6.0 | Now |
+|---|---|---|
+| One light member at 5 Mbit/s, 40 files | Never commits | 29 s for 11.6 MB, which alone take 19 s |
+| 36 light members with 40 files each, 9 nodes, 20 Mbit/s | None in 3 attempts | All at the first attempt, in 65 s |
+| `benchmarks.burst --nodes 32 --runs 40`, first submission to result, at a load average of 64 to 84 | 8.7 and 9.3 s | 5.5 and 8.1 s |
+| The same at about 150 | 17.2 s | 10.0 s |
+| The same on 2 cores, one run each | 59 s, 147 answers 503, 165 ms of CPU per node and session | **71 s**, none, **212 ms** |
+| A full member at 2 Mbit/s among 16, 40 files | Not run | 146 s, without a 503 |
+
+On 2 cores the owners made 54 attempts instead of 61, but the nodes dealt 329 lane masks instead of 145, which is the likely cause of the longer time.
+The slow full member needs 244 s for all that it sends in that run, and about 30 s for the shares of its own entry (computed). Its entry does not precede its lane masks and the masks that it issues.
+
+`benchmarks.fault_sweep` passed seeds 660000 to 660299. With `--recovery`, 99 of 100 passed. Seed 661002 restores 13 of 16 disks between a manifest and its opening, which is a known issue, and fails without resumed requests too.
+
 ## Wrong guesses
 
 - The halving of a batch was to need a holder's refusal. But a session that the issuers have not opened, or that the mask shard refuses, shows the owner none. So the failure of three issuers, of which one is honest, counts as a refusal too.
@@ -63,7 +81,8 @@ A backlog batches by itself only once an owner's own entry is slow. Until then e
 
 ## What stands in the way
 
-- A request that waits for its close can still miss it. A close waits for at most 20 s, and only if most holders have a backlog of their own.
+- A request that waits for its close can still miss it. A close waits only if most holders have a backlog of their own, and not for ever.
+- Two cheating issuers can still delay a loaded owner by over 20 s, though its call no longer fails. A shorter timeout would pass that test, but a cheater can claim to be busy instead.
 - A close or a correction during the first phase restarts its whole batch.
 - A light member's interrupted command loses its dealing, because the secrets are never stored.
 - Receipts arrive near the end of an upload, so the progress is coarse.
