@@ -77,6 +77,7 @@ async def run_member(options, index, identities, barrier, results) -> None:
         control_task.cancel()
         results.put((arrivals, time.process_time() - cpu_seconds if is_sender else 0))
     await asyncio.to_thread(barrier.wait)
+    await transport.close()
 
 
 def start_member(namespace_path: str, *arguments) -> None:
