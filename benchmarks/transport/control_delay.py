@@ -63,8 +63,8 @@ async def run_member(options, index, identities, barrier, results) -> None:
     body, expected_count = bytes(1000 * options.share_kb), options.sharings * (options.senders - is_sender)
     for _ in range(options.rounds):
         await asyncio.sleep(1)
-        await asyncio.to_thread(barrier.wait)
         arrivals.clear()
+        await asyncio.to_thread(barrier.wait)
         cpu_seconds = time.process_time()
         control_task = asyncio.create_task(send_control_frames() if is_sender else asyncio.sleep(0))
         for number in range(options.sharings * is_sender):

@@ -136,7 +136,7 @@ def run_rounds(window, states, count=1, demanded_bytes=None):
 def test_window_follows_the_queue_that_all_links_have():
     assert run_rounds(UploadWindow(), [create_state(0)]) == 4 * INITIAL_SIZE
     assert INITIAL_SIZE < run_rounds(UploadWindow(), [create_state(20), create_state(900)]) < 2 * INITIAL_SIZE
-    assert run_rounds(UploadWindow(), [create_state(70), create_state(200)]) < INITIAL_SIZE
+    assert run_rounds(UploadWindow(), [create_state(100), create_state(200)]) < INITIAL_SIZE
 
 
 def test_window_competes_with_a_foreign_queue_until_packets_are_lost():

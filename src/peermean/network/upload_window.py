@@ -17,9 +17,9 @@ MIN_SIZE = 192 * 2**10
 MAX_SIZE = 2**28
 MAX_ROUND_SECONDS = 0.5
 EMPTY_QUEUE_SECONDS = 0.004
-TARGET_QUEUE_SECONDS = 0.05
+TARGET_QUEUE_SECONDS = 0.08
 """With less, members that upload to each other leave their uplinks idle."""
-LONG_QUEUE_SECONDS = 3 * TARGET_QUEUE_SECONDS
+LONG_QUEUE_SECONDS = 2 * TARGET_QUEUE_SECONDS
 MAX_YIELD_SECONDS = 1.0
 """Before the window competes. With short frames, the smoothed round trips lag by almost as long."""
 MIN_BYTES_PER_SECOND = 64 * 2**10
