@@ -73,6 +73,7 @@ With 24 nodes, 24 light members and one paused node, the last row cut the offset
 
 On node processes, 24 nodes and 72 light members with 40 new topics were acknowledged after 175 s, and all were counted (`benchmarks.burst --light-batches`, emulated links).
 The busiest node sent 257 MB before the close, which takes 103 s; about a fifth were earlier lane masks. The nodes awaited a core for 81% of the time.
+With the wait below and the priority of control frames, a second run took 137 s. Its busiest node sent 237 MB besides lane masks, which takes 95 s.
 
 ## Late receipts
 
