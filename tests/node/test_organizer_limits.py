@@ -84,6 +84,13 @@ def test_organizer_is_told_why_it_cannot_close_early(cluster):
         cluster.nodes[0].create_client().close_session(announce_session(cluster, "short", "2026-01"))
 
 
+def test_schedule_states_no_deadline_that_the_members_would_exceed(cluster):
+    organizer, session_id = cluster.nodes[0].create_client(), announce_session(cluster, "weekly", "2026-01")
+    with pytest.raises(InvalidInputError, match=r"is 12, .*min_open_hours to 24"):
+        organizer.schedule_topic(session_id, "week", open_hours=60, delay_hours=48)
+    assert organizer.schedule_topic(session_id, "week", open_hours=72, delay_hours=48).open_hours == 72
+
+
 def test_standing_rule_does_not_admit_a_session_that_is_announced_ahead(cluster):
     member = cluster.nodes[1].create_client()
     first_id, second_id = (

@@ -15,6 +15,7 @@ def test_repeated_deletion_waits_for_the_disk(tmp_path):
     sessions = mock.Mock(wait_until_durable=mock.AsyncMock(), get_organizer=lambda _: "organizer")
     sessions.get_session.return_value = mock.Mock(topic="van", id="01")
     sessions.get_session_policy.return_value = mock.Mock(min_period_hours=0, min_data_age_days=0)
+    sessions.get_policy.return_value.organizer_limits.min_open_hours = 0
     sessions.find_rows.return_value = []
 
     async def run():

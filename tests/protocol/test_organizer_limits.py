@@ -6,6 +6,7 @@ import pytest
 from peermean.errors import ConflictError
 from peermean.membership.policy import OrganizerLimits
 from peermean.protocol.core.frames import JointClose, encode
+from peermean.protocol.sessions import registry
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.freight import generate_market
 from tests.open_bugs.support import set_policy
@@ -154,3 +155,44 @@ def test_status_says_why_an_input_waits_and_why_a_past_deadline_does_not_apply(m
     assert network.get_status(1, first_id).reason is None
     assert f"pending until session {first_id}" in network.get_status(1, second_id).reason
     assert "min_open_hours" in network.get_status(1, short_id).reason
+
+
+def test_time_in_which_a_session_cannot_be_admitted_does_not_count_as_open(monkeypatch):
+    """A cheating organizer fills its capacity with a session that it cancels once the open time is over."""
+    network = create_network(monkeypatch)
+    blocking_id = announce_session(network, topic="blocking")
+    registry_of_organizer = network.get_engine(0).owner._registry
+    sum_count = registry_of_organizer.unfinished[bytes.fromhex(blocking_id)].sum_count
+    monkeypatch.setattr(registry, "MAX_UNFINISHED_SUMS", sum_count)
+    monkeypatch.setattr(registry_of_organizer, "count_free_sums", lambda organizer: sum_count)
+    session_id = announce_session(network, topic="van")
+    network.simulation.run_for(2 * OPEN_SECONDS)
+    network.get_engine(0).owner.cancel_session(blocking_id)
+    network.commit_inputs(session_id, range(5))
+    sign_close(network, session_id)
+    assert {network.get_status(member, session_id).status for member in MEMBERS[1:]} == {"open"}
+    network.commit_inputs(session_id, MEMBERS[5:])
+    assert len(wait_for_result(network, session_id, 2 * OPEN_SECONDS).counted) == len(MEMBERS)
+
+
+@pytest.mark.parametrize("has_deadline", [False, True])
+def test_session_of_an_organizer_that_was_cut_off_at_its_announcement_gets_a_result(
+    monkeypatch, has_deadline
+):
+    """The members drop its close as early, and must get it again."""
+    network = create_network(monkeypatch)
+    simulation = network.simulation
+    simulation.run_for(5)
+    for member in MEMBERS[1:]:
+        simulation.crash(member)
+    closes_at = get_time(network) + OPEN_SECONDS + 1 if has_deadline else None
+    session_id = announce_session(network, closes_at=closes_at)
+    simulation.run_for(OPEN_SECONDS / 2)
+    for member in MEMBERS[1:]:
+        simulation.restart(member)
+    network.wait_until_known(session_id, MEMBERS)
+    network.commit_inputs(session_id, MEMBERS[:6])
+    simulation.run_for(OPEN_SECONDS / 2 + 1)
+    network.get_engine(0).owner.close_session(session_id)
+    network.commit_inputs(session_id, MEMBERS[6:])
+    assert len(wait_for_result(network, session_id, OPEN_SECONDS).counted) == len(MEMBERS)

@@ -19,7 +19,7 @@ from peermean.errors import (
     NotFoundError,
     UnavailableError,
 )
-from peermean.membership.policy import SessionPolicy
+from peermean.membership.policy import Policy, SessionPolicy
 from peermean.membership.roster import Roster
 from peermean.node.archive.earlier_result_store import EarlierResultStore
 from peermean.node.archive.session_index import SessionIndex
@@ -68,9 +68,12 @@ class SessionQueries(MemberSessions):
         return self._engines.versions[-1].engine.owner.build_exposure_report()
 
     def get_session_policy(self) -> SessionPolicy:
+        return self.get_policy().session_policy
+
+    def get_policy(self) -> Policy:
         if self._engines.latest_roster is None:
             raise UnavailableError("the node has no roster yet")
-        return self._engines.latest_roster.policy.session_policy
+        return self._engines.latest_roster.policy
 
     def is_session_open(self, session_id: str) -> bool:
         return self._find_version(session_id).engine.owner.is_session_open(session_id)

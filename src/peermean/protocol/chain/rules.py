@@ -135,6 +135,18 @@ class SlotRules:
             and not self._eligibility.find_awaited_session(self._roster, record)
         ]
 
+    def list_sessions_without_capacity(self) -> list[SessionRecord]:
+        """Return those under `min_open_hours` that can take no input, because their organizer has cheated."""
+        unfinished = self._registry.unfinished
+        records = [
+            item for key, item in unfinished.items() if item.earliest_close_at and key not in self.admissions
+        ]
+        return (
+            list(itertools.filterfalse(self._collect_open_sessions().has_capacity, records))
+            if records
+            else []
+        )
+
     def list_cancelled_sessions(self) -> list[bytes]:
         cancellations = self._eligibility.list_cancellations(self.admissions)
         return [item.session_id for item in cancellations if not self._awaits_confirmation(item)]
@@ -346,16 +358,17 @@ class SlotRules:
             and not self.amendments.has_item(record)
         ]
 
+    def _collect_open_sessions(self) -> OpenSessions:
+        admitted_ids = self._sessions.list_sessions(*SessionStage)
+        return OpenSessions(self._registry.unfinished[key] for key in admitted_ids)
+
     def _select_due_sessions(
         self, records: Sequence[SessionRecord], requested_ids: Container[bytes]
     ) -> list[SessionRecord]:
         """Return those of `records` that one agenda may admit. Each is a predecessor of the later ones."""
         if not records:
             return []
-        open_sessions = OpenSessions(
-            self._registry.unfinished[key] for key in self._sessions.list_sessions(*SessionStage)
-        )
-        due_records = []
+        open_sessions, due_records = self._collect_open_sessions(), []
         for record in records:
             is_needed = record.session_id in requested_ids or self._eligibility.is_closed(record)
             if (

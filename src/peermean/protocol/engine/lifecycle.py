@@ -390,6 +390,8 @@ class SessionLifecycle:
     def _handle_deadlines(self) -> None:
         """A due session needs no close, but members with slow clocks follow a close or their neighbors."""
         deadlines, unfinished = self._deadlines, self.registry.unfinished
+        for record in self.chain.head.agreement.rules.list_sessions_without_capacity():
+            deadlines.restart_open_time(record)
         deadlines.count_readings(self.catch_up.peer_inventories)
         due_ids = deadlines.list_due_ids()
         for record in [unfinished[session_id] for session_id in due_ids]:

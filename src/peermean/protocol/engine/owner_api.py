@@ -70,7 +70,8 @@ class OwnerApi(OwnerInputs):
                 hours, minutes = divmod(math.ceil(remaining_seconds / 60), 60)
                 raise ConflictError(
                     f"the roster's policy sets min_open_hours, so the members keep session {session_id} open "
-                    f"for another {hours} h {minutes} min; you can cancel it"
+                    f"for another {hours} h {minutes} min. You can cancel it. For trials, the alliance can "
+                    "set min_open_hours=0, which applies to later sessions"
                 )
             self._lifecycle.close_session(record)
 

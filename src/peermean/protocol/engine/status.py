@@ -218,7 +218,8 @@ class StatusBuilder:
         chain, services, session_id = self._chain, self._services, record.session_id
         state, slot = chain.sessions.states.get(session_id), chain.find_slot(session_id)
         if slot is None and record.is_open and record.closes_at:
-            closed_seconds = max(services.host.get_unix_seconds() - record.closes_at, 0.0)
+            due_at_seconds = max(record.closes_at, record.earliest_close_at)
+            closed_seconds = max(services.host.get_unix_seconds() - due_at_seconds, 0.0)
             reason = _describe_missing_clocks(services) if closed_seconds >= MAX_LAG_SECONDS else None
             return RunningState("queued", reason, closed_seconds, ())
         stage, closed_seconds = state.stage if state else None, chain.get_closed_seconds(session_id)

@@ -11,6 +11,7 @@ that knows a session as closed reports it as due, so that slow neighbors follow.
 Under the policy's `min_open_hours`, an organizer cannot choose who is counted by its timing:
 
 - A session stays open for that long from its arrival at each member, even if `closes_at` is sooner.
+  That time restarts while its organizer's other sessions leave no capacity to admit it.
 - Before that time or `closes_at`, a member takes a signed close only once F + 1 neighbors list it. An honest
   one has reached the time, so a member that was off at the announcement does not delay the session.
 """
@@ -60,6 +61,18 @@ class Deadlines:
         if open_seconds := compute_min_open_seconds(self._services.roster, spec):
             record.earliest_close_at = record.announced_at + ENFORCED_OPEN_SHARE * open_seconds
             self._registry.save_record(record)
+        self._set_monotonic_deadline(record)
+
+    def restart_open_time(self, record: SessionRecord) -> None:
+        """Write at most one record per tolerance of `ENFORCED_OPEN_SHARE`."""
+        open_seconds = 3600 * self._services.roster.policy.organizer_limits.min_open_hours
+        earliest_close_at = self._host.get_unix_seconds() + ENFORCED_OPEN_SHARE * open_seconds
+        if 0 < record.earliest_close_at < earliest_close_at - (1 - ENFORCED_OPEN_SHARE) * open_seconds:
+            record.earliest_close_at = earliest_close_at
+            self._registry.save_record(record)
+            self._set_monotonic_deadline(record)
+
+    def _set_monotonic_deadline(self, record: SessionRecord) -> None:
         if record.closes_at is not None:
             remaining_seconds = (
                 max(record.closes_at, record.earliest_close_at) - self._host.get_unix_seconds()
