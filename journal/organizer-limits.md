@@ -29,6 +29,9 @@ Members enforce 99% of the time and the organizer's node all of it, so an honest
 
 **A fault of the first version,** found by reading it: it counted the neighbors that had *sent* the close. A joint close of an old and a new session is forwarded by everybody for the old one, which then closed the new one too. A test reproduced that. Inventories list closes per session.
 
+**A second fault,** found by a later test: the time ran while a session could not be admitted. A cheating organizer filled its capacity of sums with another session, cancelled that a day later, and closed at the minimum of inputs.
+The time now restarts while capacity is lacking. An honest organizer's node never exceeds it. Counting from the admission instead would have extended every session of a series whose first input comes late.
+
 No model in `tests/model` changed. The rule only withholds a close from a member, which a lost frame does too, and only postpones a vote for an admission.
 
 **Cost.** An organizer cannot close early even if everybody has submitted, so a trial alliance sets `min_open_hours=0`. An exception would need signed consents of most members, which is a new exchange.

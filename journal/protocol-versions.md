@@ -30,7 +30,7 @@ Release 0.6.0 cannot approve a setting that it does not know, and an upgraded no
 
 Voters check the first two rules in `apply_amendment`, and readers of a file in `verify_succession`. Any member can start an activation once 90% are ready, which cuts off the last tenth until they upgrade.
 
-No safety rule has changed, so no model has. The valid amendments are a subset of the earlier ones, and an outdated member only abstains, like one that has missed a roster version.
+No safety rule has changed, so no model has. An amendment without the new settings is valid exactly as before, and one with them still needs a quorum. An outdated member only abstains, like one that has missed a roster version, which `slot_model` covers.
 
 ## What 0.6.0 does
 

@@ -55,6 +55,13 @@ def test_voters_refuse_activation_with_insufficient_approvals(approvers, other_s
         apply_amendment(previous, approve_proposal(previous, IDENTITIES, proposal, 0, approvers))
 
 
+def test_padding_of_the_bitmap_counts_as_no_approval():
+    previous = create_roster()
+    amendment = approve_proposal(previous, IDENTITIES, propose_changes(previous, ACTIVATION), 0, range(16))
+    with pytest.raises(InvalidInputError, match="no quorum"):
+        apply_amendment(previous, replace(amendment, approvers=amendment.approvers[:2] + b"\x0f"))
+
+
 def test_roster_file_needs_90_percent():
     previous = create_roster()
     draft = create_next_draft(previous, ACTIVATION)

@@ -8,11 +8,13 @@ import pytest
 
 from peermean.api.config import load_config
 from peermean.client import Client
+from peermean.errors import UnavailableError
 from peermean.light.store import STORE_FILE_NAME
 from peermean.membership.identity import Identity
 from peermean.storage.archive_file import ArchivedValue
 from peermean.storage.database import Database
 from peermean.storage.store import Store
+from peermean.storage.store_format import StorageError
 from tests.node.support import TIMEOUT_SECONDS, archive_sessions, wait_until
 from tests.open_bugs.clusters import finish_session, run_members
 
@@ -24,9 +26,9 @@ SUBMISSION_KEY, OUTCOME_KEY = "roster/00/submission/01", "roster/00/outcome/01"
 def run_with_store(directory, identity, function):
     async def run():
         store = Store(Database(directory), on_corruption=pytest.fail)
-        if identity is not None:
-            store.load_secrets(identity.store_secrets)
         try:
+            if identity is not None:
+                store.load_secrets(identity.store_secrets)
             return await function(store)
         finally:
             await store.close()
@@ -51,6 +53,15 @@ def has_cost(value):
     return str(cost).encode() in value or any(number.tobytes() in value for number in numbers)
 
 
+def check_other_key_is_refused(cluster, node):
+    key_file = load_config(Path(node.config_file)).key_file
+    identity = Identity.load(key_file)
+    Identity.generate(node.name).save(key_file)
+    with pytest.raises(UnavailableError, match="a key that key_file lacks"):
+        cluster.start([node.name])
+    identity.save(key_file)
+
+
 @pytest.mark.parametrize("protocol_version", [6, 7])
 def test_store_reveals_costs_only_while_release_0_6_0_must_read_it(tmp_path, protocol_version):
     lanes = [{"lane": name, "min": 400, "max": 6000} for name in COSTS]
@@ -72,6 +83,8 @@ def test_store_reveals_costs_only_while_release_0_6_0_must_read_it(tmp_path, pro
             values = run_with_store(Path(node.state_directory), None, read_stored_values)
             revealing_keys = [key for key, value in values.items() if has_cost(value)]
             assert len(revealing_keys) >= 3 if protocol_version == 6 else revealing_keys == []
+        if protocol_version == 7:
+            check_other_key_is_refused(cluster, node)
         cluster.start()
         for session_id in (finished_id, open_id):
             lanes = wait_until(lambda session_id=session_id: member.get_input(session_id))
@@ -97,10 +110,8 @@ def test_values_follow_the_key_file_and_survive_a_wrong_one(tmp_path, is_archive
     stored_values = run_with_store(tmp_path, None, read_stored_values)
     assert b"own costs" not in stored_values[SUBMISSION_KEY]
     plain_values = {OUTCOME_KEY: b"public sums", SUBMISSION_KEY + "-earlier": b"plain"}
-    assert run_with_store(tmp_path, Identity.generate("acme"), read_values) == (
-        plain_values,
-        [SUBMISSION_KEY],
-    )
+    with pytest.raises(StorageError, match="a key that key_file lacks"):
+        run_with_store(tmp_path, Identity.generate("acme"), read_values)
     for successor in (identity.generate_successor(), Identity.generate("acme").add_retired_keys(identity)):
         assert run_with_store(tmp_path, successor, read_values) == (plain_values | values, [])
 

@@ -196,3 +196,21 @@ def test_session_of_an_organizer_that_was_cut_off_at_its_announcement_gets_a_res
     network.get_engine(0).owner.close_session(session_id)
     network.commit_inputs(session_id, MEMBERS[6:])
     assert len(wait_for_result(network, session_id, OPEN_SECONDS).counted) == len(MEMBERS)
+
+
+@pytest.mark.parametrize("skew_seconds", [-10 * OPEN_SECONDS, 10 * OPEN_SECONDS])
+@pytest.mark.parametrize("is_wrong_at_announcement", [False, True])
+def test_wrong_clock_neither_shortens_nor_extends_a_session(
+    monkeypatch, skew_seconds, is_wrong_at_announcement
+):
+    """That member may take the early close. With the cheating organizer, a neighborhood has two faults."""
+    network = create_network(monkeypatch)
+    simulation = network.simulation
+    node = simulation.nodes[min(simulation.roster.neighbors[0])]
+    node.clock_skew_seconds = skew_seconds * is_wrong_at_announcement
+    network.commit_inputs(session_id := announce_session(network), range(5))
+    node.clock_skew_seconds = skew_seconds * (not is_wrong_at_announcement)
+    sign_close(network, session_id)
+    simulation.run_for(OPEN_SECONDS - 30)
+    network.commit_inputs(session_id, MEMBERS[5:])
+    assert len(wait_for_result(network, session_id, 60).counted) == len(MEMBERS)

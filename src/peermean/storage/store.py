@@ -17,8 +17,7 @@ next one lists the key in `list_lost_keys`, and reads it as absent.
 `archive_values` moves values from the log into the archive, where they need no memory and no checkpoint. All
 methods cover both tiers. The log takes precedence, and has a tombstone for each deleted key of the archive.
 
-After `enable_encryption`, private values are encrypted in both tiers. Those of a lost key file count as lost,
-but stay stored, so they are readable again if the file returns.
+After `enable_encryption`, private values are encrypted in both tiers.
 """
 
 import asyncio
@@ -55,7 +54,7 @@ from peermean.storage.store_format import (
     is_replaceable,
 )
 from peermean.storage.work_directories import remove_abandoned_directories
-from peermean.store_keys import get_record_kind, is_private_record
+from peermean.store_keys import get_record_kind
 
 NEW_MEMBER_KEY = "node/new-member"
 """Present from the creation of a member until its first roster. It tells a new disk from a lost one."""
@@ -158,14 +157,19 @@ class Store:
             self._recover_archived_values()
 
     def load_secrets(self, secrets: Sequence[bytes]) -> None:
-        """Call it before the first read of a private value. `secrets` are those of `RecordCipher`."""
+        """Call it before the first read of a private value. `secrets` are those of `RecordCipher`.
+
+        Raise StorageError if one is missing, because the repair of lost values would delete its values.
+        """
         self._cipher = RecordCipher(secrets, lambda data: decompress_value(data, _NO_BASE).data)
         used_ids = {
             key.removeprefix(_ENCRYPTION_KEY_PREFIX) for key in self.list_recent_keys(_ENCRYPTION_KEY_PREFIX)
         }
         if used_ids.difference(map(bytes.hex, self._cipher.key_ids)):
-            private_keys = filter(is_private_record, self.list_keys(""))
-            self._lost_keys.update([key for key in private_keys if self.read(key) is None])
+            raise StorageError(
+                "it is encrypted under a key that key_file lacks. Restore the earlier key_file, and put a "
+                "replacement beside it with the suffix .next. If it is lost, start with an empty directory"
+            )
         if used_ids:
             self.enable_encryption()
 
@@ -209,7 +213,7 @@ class Store:
         keys = self._keys[key_range]
         self.write_count += bool(keys)
         self._queued.values.update(dict.fromkeys(keys))
-        self._lost_keys.difference_update(keys, archived_keys)
+        self._lost_keys.difference_update(keys)
         self._unchanged_keys.difference_update(keys)
         del self._keys[key_range]
         for key in sorted(archived_keys | self._moving_keys.intersection(keys)):

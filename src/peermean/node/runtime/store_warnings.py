@@ -34,9 +34,7 @@ def list_store_warnings(directory: Path, database: Database, store: Store) -> li
     for key in store.list_lost_keys(""):
         match key.split("/")[-2:]:
             case ["submission", session_id]:
-                warnings.append(
-                    f"the submission to session {session_id} is damaged on this node, or its key_file is lost"
-                )
+                warnings.append(f"the submission to session {session_id} is damaged on this node")
             case ["outcome", session_id]:
                 warnings.append(f"the outcome of session {session_id} is damaged and is being fetched again")
     return warnings
