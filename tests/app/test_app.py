@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
 import psutil
@@ -118,6 +119,18 @@ def test_app_serves_its_last_listing_without_a_network_and_recovers(cluster, con
         assert "too-few-gateways" in [item.code for item in diagnose_member(config_file, 1)]
     wait_until(lambda: app.get_document("/v1/node")["ready"])
     app.submit_file(open_id, create_file(760))
+
+
+def test_concurrent_requests_stay_within_the_gateways_limit(cluster, app):
+    session_ids = [open_session(cluster, f"concurrent {index}") for index in range(4)]
+    for session_id in session_ids:
+        app.wait_for_session(session_id, status="open")
+
+    def preview_file(session_id):
+        return app.http.post(f"/v1/sessions/{session_id}/preview", content=create_file(300)).status_code
+
+    with ThreadPoolExecutor(32) as executor:
+        assert list(executor.map(preview_file, session_ids * 8)) == [200] * 32
 
 
 def test_app_catches_up_after_a_sleep_that_outlasts_its_links(cluster, app):

@@ -15,6 +15,8 @@ QUERY_TAG = b""
 ROSTER_TAG_SIZE = 4
 REPLY_PART_BYTES = 2**20
 MAX_LISTED_SESSION_COUNT = 200
+MAX_PENDING_QUERY_COUNT = 4
+"""Per member. A gateway drops further ones."""
 STORE_ID_SIZE = 8
 
 _SessionId = Annotated[bytes, msgspec.Meta(max_length=32)]

@@ -43,9 +43,16 @@ class _Connection:
         self.unsent: asyncio.Queue[bytes] = asyncio.Queue()
         self.unsent_bytes = 0
         self.replies: dict[int, asyncio.Future[bytes | None]] = {}
+        self.query_slots = asyncio.Semaphore(light.MAX_PENDING_QUERY_COUNT)
         self.read_count = 0
         self.is_closed = False
         self.task: asyncio.Task[None]
+
+    def send_frame(self, tag: bytes, frame: bytes) -> None:
+        if not self.is_closed and self.unsent_bytes < MAX_UNSENT_BYTES:
+            data = encode(light.LinkFrame(tag, [frame]))
+            self.unsent_bytes += len(data)
+            self.unsent.put_nowait(data)
 
 
 class Gateways:
@@ -62,7 +69,7 @@ class Gateways:
         self._identity, self._context = identity, create_light_context(identity)
         self._connections: dict[tuple[str | None, bytes], _Connection] = {}
         """By address and pinned key, which a later roster version may change."""
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Task[object]] = set()
         self._numbers = itertools.count()
         self._responsive_names: set[str] = set()
 
@@ -80,10 +87,7 @@ class Gateways:
 
     def send_frame(self, gateway: Member, tag: bytes, frame: bytes) -> None:
         """Send `frame` at most once."""
-        connection, data = self._connect(gateway), encode(light.LinkFrame(tag, [frame]))
-        if not connection.is_closed and connection.unsent_bytes < MAX_UNSENT_BYTES:
-            connection.unsent_bytes += len(data)
-            connection.unsent.put_nowait(data)
+        self._connect(gateway).send_frame(tag, frame)
 
     async def fetch_reply(
         self,
@@ -151,26 +155,15 @@ class Gateways:
         return None
 
     async def _request_part(self, gateway: Member, query: light.Query, offset: int) -> bytes | None:
-        connection, number = self._connect(gateway), next(self._numbers)
-        if connection.is_closed:
-            return None
-        future = connection.replies[number] = asyncio.Future()
-        self.send_frame(gateway, light.QUERY_TAG, encode(light.Request(number, query, offset)))
-        try:
-            for _ in range(MAX_REPLY_TIMEOUT_COUNT):
-                read_count = connection.read_count
-                await asyncio.wait([future], timeout=REPLY_TIMEOUT_SECONDS)
-                if future.done():
-                    return future.result()
-                if connection.read_count == read_count:
-                    connection.is_closed = True
-                    connection.task.cancel()
-                    break
-            return None
-        finally:
-            connection.replies.pop(number, None)
+        """A sent query keeps its slot after a cancellation, because it is still pending at the gateway."""
+        connection = self._connect(gateway)
+        await connection.query_slots.acquire()
+        request = light.Request(next(self._numbers), query, offset)
+        task = self._start_task(_exchange_request(connection, request))
+        task.add_done_callback(lambda _: connection.query_slots.release())
+        return await asyncio.shield(task)
 
-    def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
+    def _start_task(self, coroutine: Coroutine[None, None, T]) -> asyncio.Task[T]:
         self._tasks.add(task := asyncio.create_task(coroutine))
         task.add_done_callback(self._tasks.discard)
         return task
@@ -259,6 +252,26 @@ async def poll_sources(
 def remove_key_pin(node: Member) -> Member:
     """Return a record with which `Gateways` accepts any key at the address of `node`."""
     return msgspec.structs.replace(node, signing_key=b"")
+
+
+async def _exchange_request(connection: _Connection, request: light.Request) -> bytes | None:
+    if connection.is_closed:
+        return None
+    future = connection.replies[request.number] = asyncio.Future()
+    connection.send_frame(light.QUERY_TAG, encode(request))
+    try:
+        for _ in range(MAX_REPLY_TIMEOUT_COUNT):
+            read_count = connection.read_count
+            await asyncio.wait([future], timeout=REPLY_TIMEOUT_SECONDS)
+            if future.done():
+                return future.result()
+            if connection.read_count == read_count:
+                connection.is_closed = True
+                connection.task.cancel()
+                break
+        return None
+    finally:
+        connection.replies.pop(request.number, None)
 
 
 async def _write_frames(connection: _Connection, writer: asyncio.StreamWriter) -> None:

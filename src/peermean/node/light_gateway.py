@@ -26,8 +26,6 @@ from peermean.protocol.light.proofs import build_admission_proof
 from peermean.protocol.lineage.succession import starts_chain
 from peermean.recent_usage import RecentUsage
 
-MAX_PENDING_QUERY_COUNT = 4
-"""Per member. Further ones are dropped."""
 MAX_PROCESSOR_SHARE = 0.2
 BURST_SECONDS = 2.0
 """All queries together get that share of the node's time, after a burst of this long."""
@@ -73,7 +71,7 @@ class LightGateway:
                 return
             if batch.roster_tag != light.QUERY_TAG:
                 self._deliver_segment(name, batch.roster_tag, batch.frames)
-            elif len(self._pending.get(name, ())) < MAX_PENDING_QUERY_COUNT:
+            elif len(self._pending.get(name, ())) < light.MAX_PENDING_QUERY_COUNT:
                 request = decode_peer_data(batch.frames[0], _request_decoder, "request")
                 self._pending.setdefault(name, []).append(request)
                 self._request_event.set()
