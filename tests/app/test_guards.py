@@ -1,5 +1,6 @@
 """No other site or local user can use an app. Each test sends its requests only to the app that it starts."""
 
+import contextlib
 import os
 import socket
 import stat
@@ -10,8 +11,10 @@ import pytest
 
 from peermean.api.config import load_config
 from peermean.api.tokens import TokenDirectory
+from peermean.app.page_encryption import KEY_HEADER, PARAMETERS_HEADER
 from peermean.app.server import APP_ENDPOINTS
 from peermean.client import Client
+from peermean.light.app_address import find_running_app
 from peermean.owner.endpoints import ENDPOINTS
 from tests.app.support import run_app
 from tests.node.support import wait_until
@@ -93,6 +96,36 @@ def test_commands_send_nothing_to_the_port_of_a_killed_app(config_file):
         listener.setblocking(False)
         with pytest.raises(BlockingIOError):
             listener.accept()
+
+
+def test_stopping_app_keeps_its_port_while_commands_may_use_it(tmp_path):
+    """A request with an unfinished body prolongs the shutdown."""
+    with run_app(tmp_path / "peermean.toml") as app:
+        app.wait_for_state("new")
+        address = "127.0.0.1", app.http.base_url.port
+        with socket.create_connection(address) as connection:
+            head = f"POST /v1/app/invitation HTTP/1.1\r\nHost: {address[0]}:{address[1]}\r\n"
+            connection.sendall(
+                f"{head}Authorization: Bearer {app.token}\r\nContent-Length: 9\r\n\r\n".encode()
+            )
+            app.http.post("/v1/app/quit")
+
+            def create_listener():
+                with contextlib.suppress(OSError):
+                    return socket.create_server(address)
+
+            with wait_until(create_listener):
+                assert find_running_app(tmp_path / "state") is None
+
+
+@pytest.mark.parametrize("value", ["", "not base64", "A" * 64])
+def test_invalid_encrypted_parameters_are_rejected(new_app, value):
+    assert new_app.http.get("/v1/app", headers={PARAMETERS_HEADER: value}).status_code == 400
+
+
+def test_page_key_is_secret_from_other_tokens(new_app):
+    other = new_app.http.get("/v1/app", headers={"Authorization": "Bearer other"})
+    assert new_app.http.get("/v1/app").headers[KEY_HEADER] != other.headers[KEY_HEADER]
 
 
 def test_named_token_keeps_its_role(config_file, app):

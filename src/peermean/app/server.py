@@ -8,6 +8,7 @@ Only the user who has started the app may use it:
 | Another local user | A bearer token, which is in no argument of a process, and only in private files |
 | A server on another local port | No cookie, because a browser would send it there too |
 | Another site, also by DNS rebinding | The token, no CORS header, and the checks of `Host` and `Origin` |
+| The next server on this port | A tab encrypts its requests, and a command checks a lock |
 """
 
 import asyncio
@@ -32,6 +33,7 @@ from peermean.api.documents import Health, NodeInfo
 from peermean.api.monitoring import OUTDATED_HEADER
 from peermean.api.tokens import CONFIGURED_TOKEN, TokenInfo
 from peermean.app.member import RunningMember
+from peermean.app.page_encryption import MAX_HEADER_BYTES, PageEncryption, PageRequest
 from peermean.app.setup import Setup
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, PeermeanError, UnavailableError
 from peermean.light.app_address import AppAddress
@@ -80,17 +82,23 @@ class AppServer:
         self._stop_event = asyncio.Event()
 
     async def serve(self, listener: socket.socket) -> None:
-        """Return after SIGINT, SIGTERM or a request to quit."""
+        """Return after SIGINT, SIGTERM or a request to quit.
+
+        `listener` stays open, because commands send to its port until the caller releases the app's lock.
+        """
         loop = asyncio.get_running_loop()
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(signal_number, lambda *_: loop.call_soon_threadsafe(self._stop_event.set))
         runner = web.AppRunner(
-            self._create_application(), access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS
+            self._create_application(),
+            access_log=None,
+            max_field_size=MAX_HEADER_BYTES,
+            shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
         )
         await runner.setup()
         tasks = [asyncio.create_task(self._run_members()), asyncio.create_task(self._stop_event.wait())]
         try:
-            await web.SockSite(runner, listener).start()
+            await web.SockSite(runner, listener.dup()).start()
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             done.pop().result()
         finally:
@@ -128,12 +136,13 @@ class AppServer:
         return {}
 
     def _create_application(self) -> web.Application:
-        middlewares = [translate_errors, self._check_origin, create_token_check(self._find_token)]
+        encryption, check_token = PageEncryption(), create_token_check(self._find_token)
+        middlewares = [translate_errors, self._check_origin, check_token, encryption.decrypt_parameters]
         max_upload_bytes = self._config.max_upload_bytes if self._config else DEFAULT_MAX_UPLOAD_BYTES
         application = create_api_application(middlewares, max_upload_bytes)
         add_routes(application, (*ENDPOINTS, *APP_ENDPOINTS), self._get_handler)
         mount_dashboard(application)
-        application.on_response_prepare.append(self._add_upgrade_notice)
+        application.on_response_prepare.extend((self._add_upgrade_notice, encryption.add_key_header))
         return application
 
     async def _add_upgrade_notice(self, request: web.Request, response: web.StreamResponse) -> None:
@@ -141,7 +150,8 @@ class AppServer:
             response.headers[OUTDATED_HEADER] = notice.message
 
     def _get_handler(self, operation: str) -> ServerHandler:
-        return getattr(self, operation, partial(self._forward_request, operation))
+        handler = getattr(self, operation, partial(self._forward_request, operation))
+        return lambda request: handler(PageRequest(request.raw))
 
     @web.middleware
     async def _check_origin(self, request: web.Request, handler: Handler) -> web.StreamResponse:

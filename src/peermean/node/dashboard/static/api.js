@@ -1,6 +1,7 @@
 // The client of the node's HTTP API. The token stays in this tab's session storage.
 
 import { describeSilence, listSessionIds, registerSessions, translateError } from "./guidance.js";
+import { encryptRequest, verifyResponse } from "./page-encryption.js";
 
 // Longer than the node waits for its disk.
 const DEFAULT_TIMEOUT_MILLISECONDS = 150_000;
@@ -30,18 +31,20 @@ export function clearToken() {
   documentCache.clear();
 }
 
-async function sendRequest(path, { method = "GET", query = {}, body, headers, timeoutMilliseconds } = {}) {
+async function sendRequest(path, { method = "GET", query = {}, body, headers = {}, timeoutMilliseconds } = {}) {
   const signal = AbortSignal.timeout(timeoutMilliseconds ?? DEFAULT_TIMEOUT_MILLISECONDS);
-  const authorization = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
+  const token = sessionStorage.getItem(TOKEN_KEY);
   let response, content;
   try {
-    const url = `/v1${path}?${new URLSearchParams(query)}`;
-    response = await fetch(url, { method, headers: { ...headers, ...authorization }, body, signal });
+    const request = await encryptRequest(token, { query: new URLSearchParams(query), headers, body });
+    const allHeaders = { ...request.headers, Authorization: `Bearer ${token}` };
+    response = await fetch(`/v1${path}?${request.query}`, { method, headers: allHeaders, body: request.body, signal });
     content = await response.blob();
   } catch {
     const advice = method === "GET" ? "" : " The request may not have taken effect; it is safe to repeat.";
     throw new ApiError(0, describeSilence() + advice);
   }
+  if (!verifyResponse(token, response)) throw new ApiError(401, "peermean has ended. Start it again.");
   if (response.status >= 400) {
     const document = await parseJson(content).catch(() => ({}));
     const message = document.error ?? `HTTP status ${response.status}`;
