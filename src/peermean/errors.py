@@ -41,9 +41,11 @@ class RequestQueuedError(UnavailableError):
     """The submission or withdrawal is stored and not committed yet. It continues without its caller.
 
     `document` is what the call would have returned, if its caller has chosen the time to wait.
+    `requested_at` identifies the request in the session's status.
     """
 
     document: object = None
+    requested_at: float | None = None
 
 
 class CertificateMismatchError(UnavailableError):

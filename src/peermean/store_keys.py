@@ -80,7 +80,7 @@ def get_record_kind(key: str) -> RecordKind:
 
 _PRIVATE_PATTERN = re.compile(
     "(?:roster/[^/]+/)?(?:submission|input-request|counted-versions/query|unshared-request)/"
-    "|lock/(?:summary|repeat-filter|exposure/set)/"
+    "|lock/(?:summary|replaced-summary|repeat-filter|exposure/set)/"
     "|node/(?:checked-files|limit-readings|read-options|standing-notices|profit-sessions)/"
     "|node/(?:exported-loads|exported-load-uses|pending-exports|submitted-exports)/"
 )

@@ -6,16 +6,18 @@ from peermean.errors import UnavailableError
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.testing.checked_network import CheckedNetwork
 from tests.faults.test_lost_sessions import lose_disks
-from tests.protocol.engine.support import MEMBER_COUNT
+from tests.protocol.engine.support import MEMBER_COUNT, drop_frames
 
 CORRECTING_MEMBER, WITHDRAWING_MEMBER = 1, 2
 
 
-@pytest.mark.parametrize("mode", ["exact", "protected"])
-def test_lost_session_keeps_a_pending_correction_and_no_withdrawn_input(mode):
+@pytest.mark.parametrize(("mode", "is_certified"), [("exact", True), ("protected", True), ("exact", False)])
+def test_lost_session_keeps_a_pending_correction_and_no_withdrawn_input(mode, is_certified):
     network = CheckedNetwork(MEMBER_COUNT, seed=1)
     session_id = network.open_session(mode=mode)
     lose_disks(network, range(6, 10))
+    if not is_certified:
+        drop_frames(network, "Share", CORRECTING_MEMBER)
     calls = [
         network.submit_input(CORRECTING_MEMBER, session_id, revision=1),
         network.withdraw_input(WITHDRAWING_MEMBER, session_id),
@@ -32,4 +34,5 @@ def test_lost_session_keeps_a_pending_correction_and_no_withdrawn_input(mode):
     stored = engine.owner.get_submission(session_id)
     assert stored is not None
     assert stored.to_bytes() == network.get_submission(CORRECTING_MEMBER, session_id, 1).to_bytes()
+    assert network.get_status(CORRECTING_MEMBER, session_id).latest_request.state == "unconfirmed"
     assert network.get_engine(WITHDRAWING_MEMBER).owner.get_submission(session_id) is None

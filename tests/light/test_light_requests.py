@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -218,3 +219,42 @@ def test_queued_request_of_a_restored_copy_does_not_undo_a_later_withdrawal(clus
         assert client.get_session(session_id).latest_request.state == "replaced"
         close_session(cluster, session_id)
         assert client.get_session(session_id).is_counted is False
+
+
+@contextmanager
+def restore_afterward(config_file, backup_directory):
+    state_directory = load_config(config_file).state_directory
+    shutil.copytree(state_directory, backup_directory)
+    yield
+    shutil.rmtree(state_directory)
+    shutil.move(backup_directory, state_directory)
+
+
+def test_restored_request_that_has_committed_since_keeps_its_period_locked(cluster, tmp_path):
+    config_file = Path(cluster.light_members[2].config_file)
+    first_id, second_id = (open_session(cluster, "sent later", decimals=decimals) for decimals in (1, 2))
+    with Client.from_config(config_file) as client:
+        with pytest.raises(RequestQueuedError):
+            client.submit_file(first_id, create_file(750), wait_seconds=0)
+        with restore_afterward(config_file, tmp_path / "backup"):
+            assert client.get_session(first_id).input_state == "committed"
+        session = client.get_session(first_id)
+        assert (session.input_state, session.latest_request.state) == ("committed", "replaced")
+        with pytest.raises(ConflictError, match="already have a submission"):
+            client.submit_file(second_id, create_file(760))
+
+
+def test_restored_correction_that_has_counted_since_is_not_reported_as_dropped(
+    cluster, config_file, client, tmp_path
+):
+    session_id = open_session(cluster, "counted later")
+    client.submit_file(session_id, create_file(770))
+    with pytest.raises(RequestQueuedError):
+        client.submit_file(session_id, create_file(780), wait_seconds=0)
+    with restore_afterward(config_file, tmp_path / "backup"):
+        assert client.get_session(session_id).input_state == "committed"
+    close_session(cluster, session_id)
+    session = client.get_session(session_id)
+    assert (session.latest_request.state, session.committed_request) == ("replaced", None)
+    with pytest.raises(ConflictError, match="cannot tell which submission was counted"):
+        client.get_contribution(session_id)

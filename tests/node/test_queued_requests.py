@@ -1,14 +1,23 @@
 """How a caller chooses its wait, and what it sees of a queued request."""
 
+import uuid
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import httpx
 import pytest
+from msgspec.structs import replace
 
-from peermean.api.input_headers import FILE_NAME_HEADER, MAX_FILE_NAME_LENGTH, InputHeaders
+from peermean.api.input_headers import (
+    FILE_NAME_HEADER,
+    MAX_FILE_NAME_LENGTH,
+    REQUESTED_AT_HEADER,
+    InputHeaders,
+)
 from peermean.cli.common import ExitCode
 from peermean.client import SubmissionsError
-from peermean.errors import InvalidInputError, RequestQueuedError
+from peermean.errors import InvalidInputError, PeermeanError, RequestQueuedError
+from peermean.protocol.status import RequestStatus
 from tests.alliance.support import create_file
 from tests.alliance.test_live_changes import kill_nodes
 from tests.cli.support import run_command
@@ -17,6 +26,7 @@ from tests.node.support import TIMEOUT_SECONDS, wait_until
 from tests.open_bugs.clusters import announce_session, run_members
 
 MEMBER = 1
+OWN_TIME = 1000.0
 
 
 @pytest.fixture(scope="module")
@@ -57,6 +67,7 @@ def test_request_that_is_only_stored_gets_202_and_commits_after_a_restart(member
         assert (response.status_code, response.json()["id"]) == (httpx.codes.ACCEPTED, session_id)
         queued = client.get_session(session_id).latest_request
         assert (queued.file_name, queued.may_switch_off) == ("März.csv", False)
+        assert float(response.headers[REQUESTED_AT_HEADER]) == queued.requested_at
         kill_nodes([node])
     cluster.start()
     committed = client.wait_for_input(session_id, TIMEOUT_SECONDS).committed_request
@@ -83,3 +94,30 @@ def test_repeats_join_their_requests_and_report_the_progress(members, tmp_path):
             wait_until(lambda: any(len(requests) == 2 for requests in reports))
         assert list(future.result()) == session_ids
     assert client.get_session(session_ids[0]).committed_request.requested_at == requested_at
+
+
+@pytest.mark.parametrize(
+    ("latest", "committed", "expected_error"),
+    [
+        ((OWN_TIME, "dropped"), None, "is dropped"),
+        ((OWN_TIME + 1, "dropped"), None, "may or may not count"),
+        ((OWN_TIME + 1, "dropped"), (OWN_TIME, "committed"), None),
+        ((OWN_TIME + 1, "committed"), None, None),
+        ((OWN_TIME + 1, "committed", True), None, "no longer knows"),
+    ],
+)
+def test_polling_caller_gets_the_verdict_of_its_own_request(
+    members, monkeypatch, latest, committed, expected_error
+):
+    def create_status(requested_at, state, is_standing=False):
+        return RequestStatus("submission", is_standing, None, requested_at, state, None)
+
+    client = members[1][MEMBER]
+    session = replace(
+        client.get_session(announce_session(members[1], uuid.uuid4().hex)),
+        latest_request=create_status(*latest),
+        committed_request=committed and create_status(*committed),
+    )
+    monkeypatch.setattr(client, "_get_document", lambda *_: session)
+    with pytest.raises(PeermeanError, match=expected_error) if expected_error else nullcontext():
+        assert client._wait_for_commit(session.id, OWN_TIME, None) == session

@@ -8,6 +8,8 @@ from urllib.parse import quote, unquote
 from peermean.errors import InvalidInputError
 
 FILE_NAME_HEADER = "Peermean-File-Name"
+REQUESTED_AT_HEADER = "Peermean-Requested-At"
+"""Of a 202 response. It tells the caller's request from a later one in the session's status."""
 MAX_FILE_NAME_LENGTH = 255
 _WAIT_PREFERENCE = re.compile(r"(?:^|,)\s*wait\s*=\s*([^,;\s]*)", re.IGNORECASE)
 

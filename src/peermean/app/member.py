@@ -195,8 +195,11 @@ class RunningMember(LightHandlers):
             await asyncio.sleep(AUTOMATION_SECONDS)
 
     async def _resume_requests(self) -> None:
+        """One more call follows the last commit, and leaves its token."""
+        had_requests = False
         while True:
-            if self.is_ready and self._sessions.has_queued_requests:
+            if self.is_ready and (had_requests or self._sessions.has_queued_requests):
+                had_requests = self._sessions.has_queued_requests
                 with suppress(PeermeanError):  # The request's state says why it waits.
                     await self._run_guarded(self._sessions.resume_requests())
             await asyncio.sleep(AUTOMATION_SECONDS)

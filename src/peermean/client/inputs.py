@@ -12,7 +12,7 @@ import httpx
 import msgspec
 
 from peermean.api.documents import SessionInfo, SubmissionReceipt
-from peermean.api.input_headers import InputHeaders
+from peermean.api.input_headers import REQUESTED_AT_HEADER, InputHeaders
 from peermean.client.connection import BINARY_MEDIA_TYPE, RETRY_INTERVAL_SECONDS, Connection, read_content
 from peermean.errors import (
     ConflictError,
@@ -126,19 +126,31 @@ class InputConnection(Connection):
     ) -> T:
         document = msgspec.json.decode(read_content(response), type=document_type)
         if response.status_code == HTTPStatus.ACCEPTED:
-            session = self._wait_for_commit(session_id, deadline_seconds)
+            requested_at = float(response.headers.get(REQUESTED_AT_HEADER, "nan"))
+            session = self._wait_for_commit(session_id, requested_at, deadline_seconds)
             return session if isinstance(session, document_type) else document
         return document
 
-    def _wait_for_commit(self, session_id: str, deadline_seconds: float | None) -> SessionInfo:
-        """Without `deadline_seconds`, wait until it is blocked. A later request stands in for this one."""
+    def _wait_for_commit(
+        self, session_id: str, requested_at: float, deadline_seconds: float | None
+    ) -> SessionInfo:
+        """Without `deadline_seconds`, wait until it is blocked. A later commit acknowledges this one too."""
         while True:
             session = self._get_document(f"/v1/sessions/{session_id}", SessionInfo)
-            if (request := session.latest_request) is None:
+            request, committed = session.latest_request, session.committed_request
+            is_replaced = request is None or request.requested_at != requested_at
+            if is_replaced and committed and committed.requested_at == requested_at:
+                return session
+            if request is None or request.is_standing:
                 raise UnavailableError(f"the node no longer knows the request to session {session_id}; retry")
             if request.state == "committed":
                 return session
             if request.may_switch_off and (request.state != "unconfirmed" or request.is_blocked):
+                if is_replaced:
+                    raise UnavailableError(
+                        f"the request to session {session_id} may or may not count: a later one has replaced "
+                        f"it, and is {request.state}; see the session's status"
+                    )
                 error_class = ConflictError if request.state in ("dropped", "replaced") else UnavailableError
                 raise error_class(f"the request to session {session_id} is {request.state}: {request.reason}")
             if request.is_blocked if deadline_seconds is None else time.monotonic() >= deadline_seconds:

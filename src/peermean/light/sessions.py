@@ -72,7 +72,7 @@ class LightSessions(LightSessionQueries):
         self.commit_listeners: list[Callable[[str], None]] = [self._requests.record_commit]
         """Each gets the ID of a session whose manual request has committed."""
         self._resumed_since_seconds, self._resumes_at_seconds = math.inf, -math.inf
-        """Monotonic. Each new request resets them."""
+        """Monotonic. Each new request resets them, and a commit the second."""
         self._query_slots = asyncio.Semaphore(MAX_CONCURRENT_QUERY_COUNT)
 
     @property
@@ -144,6 +144,7 @@ class LightSessions(LightSessionQueries):
         """Drive the stored requests, until each has ended or is blocked.
 
         They can stay blocked for days, so repeated calls ask the gateways at growing intervals.
+        Each leaves a token there, because an earlier backup would take a request that commits for unsent.
         """
         now_seconds = time.monotonic()
         if now_seconds < self._resumes_at_seconds:
@@ -163,13 +164,15 @@ class LightSessions(LightSessionQueries):
             elif isinstance(found, LightSession) and not found.info.is_final:
                 sessions.append(found)
                 self._follow_commits(found.engine)
+                if self._requests.may_be_outdated(key):
+                    found.engine.inputs.discard_savepoint(found.record.session_id)
                 found.engine.resume_requests()
                 if found.info.status == "running" and not _is_admitted(
                     found
                 ):  # It would end its whole batch.
                     found.engine.inputs.abandon_request(found.record.session_id, WriteResult.CLOSED)
         sessions = [item for item in sessions if not item.engine.inputs.is_settled(item.record.session_id)]
-        await self._open_sessions(sessions)
+        await self._prepare_requests(sessions)
         for session in filterfalse(_is_admitted, sessions):
             session.engine.request_admission(session.record)
         while sessions := [item for item in sessions if _is_advancing(item)]:
@@ -349,7 +352,7 @@ class LightSessions(LightSessionQueries):
         return await asyncio.gather(*map(run_query, items))
 
     async def _prepare_requests(self, sessions: list[LightSession]) -> None:
-        """Call it right before storing manual requests.
+        """Call it right before storing manual requests, or continuing stored ones.
 
         An incomplete store first reads what other copies have written. A request that continues in a later
         process could otherwise not tell those earlier requests from later ones.
@@ -396,6 +399,7 @@ class LightSessions(LightSessionQueries):
             engine.inputs.commit_listeners.append(self._handle_commit)
 
     def _handle_commit(self, record: SessionRecord) -> None:
+        self._resumes_at_seconds = -math.inf
         for listener in self.commit_listeners:
             listener(record.session_id.hex())
 

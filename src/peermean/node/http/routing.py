@@ -9,6 +9,7 @@ from http import HTTPStatus
 from aiohttp import web
 from aiohttp.typedefs import Middleware
 
+from peermean.api.input_headers import REQUESTED_AT_HEADER
 from peermean.api.tokens import Role
 from peermean.errors import LimitExceededError, RequestQueuedError
 from peermean.node.http.authorization import TOKEN_KEY, run_authorized
@@ -106,6 +107,7 @@ async def _run_handler(handler: ServerHandler, request: web.Request) -> web.Resp
     except RequestQueuedError as error:
         if error.document is None:
             raise
-        response = Response.from_result(error.document)._replace(status=HTTPStatus.ACCEPTED)
+        headers = {REQUESTED_AT_HEADER: repr(error.requested_at)} if error.requested_at else {}
+        response = Response.from_result(error.document)._replace(status=HTTPStatus.ACCEPTED, headers=headers)
     headers = {"Content-Type": response.content_type, **response.headers}
     return web.Response(body=response.body, status=response.status, headers=headers)

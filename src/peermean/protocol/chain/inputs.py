@@ -85,6 +85,10 @@ class _Request(msgspec.Struct, array_like=True):
     replaceable_version: Version = NO_VERSION
     """The highest version of another disk that was known while the request was attended."""
 
+    def list_replaced_inputs(self) -> list[Savepoint]:
+        """Return those that can count until the request is committed."""
+        return [item for item in (*self.earlier_inputs.values(), self.savepoint) if item and item.has_input]
+
     def retain_savepoint(self) -> None:
         """Call it once a later version than `base_version` can count. One candidate remains for that."""
         if self.savepoint and self.savepoint.has_input:
@@ -104,6 +108,8 @@ class _Call:
     """The monotonic time from which its callers are told that it is blocked."""
     attended_until: float = -math.inf
     """In Unix seconds, which also pass while the computer sleeps. Each round extends it."""
+    is_resumed: bool = False
+    """Whether an earlier process has stored it. Another copy of the disk may then have sent it too."""
 
 
 class InputQueue(Component):
@@ -165,6 +171,9 @@ class InputQueue(Component):
         A manual request without `latest_request` is from an earlier release, whose calls ended with their
         process, so it is undone. A light member of release 0.5.0 can have stored one to a finished session.
         """
+        for session_id in self._submissions.locks.list_replacing_sessions():
+            if self.is_settled(session_id) and self._registry.get_record(session_id):  # By release 0.6.0.
+                self._submissions.locks.retain_replaced_summaries(session_id, ())
         for session_id, request in list(self._requests.items()):
             if request.stage is RequestStage.UNCONFIRMED:
                 continue
@@ -176,7 +185,7 @@ class InputQueue(Component):
             if is_ended:
                 self._conclude_request(session_id)
             else:
-                self._calls[session_id] = _Call()
+                self._calls[session_id] = _Call(is_resumed=True)
                 self._apply_event(session_id, RequestEvent.REQUESTED)
 
     def handle_round(self) -> None:
@@ -257,13 +266,21 @@ class InputQueue(Component):
         blocked after `INPUT_CALL_SECONDS`.
         """
         if session_id in self._calls:
-            self._waiters.add_waiter(session_id, callback, timeout_seconds)
+            request = self._registry.read_required_record(session_id).latest_request
+            requested_at = request.requested_at if request else None
+            self._waiters.add_waiter(session_id, callback, timeout_seconds, requested_at)
         return session_id in self._calls
 
     def abandon_request(self, session_id: bytes, result: WriteResult) -> None:
         """End the session's request with `result`, unless it can count already."""
         if call := self._calls.get(session_id):
             self._end_call(session_id, call, result)
+
+    def discard_savepoint(self, session_id: bytes) -> None:
+        """Call it if another disk may have written to the session. Its request can then not be undone."""
+        if request := self._requests.get(session_id):
+            request.savepoint, request.is_ambiguous = None, True
+            self._save_request(session_id)
 
     def describe_requests(self, record: SessionRecord) -> tuple[RequestStatus | None, RequestStatus | None]:
         """Return the latest request and the one that holds, as far as this disk knows them."""
@@ -321,30 +338,36 @@ class InputQueue(Component):
     def finish_session(self, record: SessionRecord, may_be_outdated: bool = False) -> None:
         """End the request at the outcome. With `may_be_outdated`, another disk may have replaced it."""
         session_id = record.session_id
-        if call := self._calls.get(session_id):
+        request, own_input = self._requests.get(session_id), self._entry.get_input(session_id)
+        call, is_pending = self._calls.get(session_id), self._is_pending(session_id)
+        # A lost session keeps the latest input, which the node submits to its replacement.
+        is_kept = record.is_lost_input_current and record.has_input
+        if call and is_kept and not self._can_count(session_id):
+            self._calls.pop(session_id).end()
+            is_pending = True
+        elif call:
+            savepoint = self._requests[session_id].savepoint
+            is_foreign_input = record.is_counted and not (savepoint and savepoint.has_input)
+            if call.is_resumed and (may_be_outdated or is_foreign_input) and not self._can_count(session_id):
+                self.discard_savepoint(session_id)
             self._end_call(session_id, call, WriteResult.CLOSED, record)
         self._automatic_failures.pop(session_id, None)
-        request, own_input = self._requests.get(session_id), self._entry.get_input(session_id)
-        is_ambiguous = request is not None and request.is_ambiguous and self._is_pending(session_id)
+        is_ambiguous = request is not None and request.is_ambiguous and is_pending
         may_be_outdated |= own_input.is_superseded
-        is_refused_while_pending = (
-            record.refusal is not None and record.has_input and self._is_pending(session_id)
-        )
-        if self._is_pending(session_id) and bool(record.is_counted) != record.has_input:
+        if is_pending and bool(record.is_counted) != record.has_input:
             record.input_request = None
-            self._record_failure(record, WriteResult.CLOSED)
+            self._record_failure(record, WriteResult.UNDECIDED if is_kept else WriteResult.CLOSED)
         if record.is_counted and (is_ambiguous or (may_be_outdated and record.has_input)):
             candidates = dict(request.earlier_inputs) if request else {}
             if record.has_input:
                 candidates[own_input.certified.digest] = self._submissions.create_savepoint(record)
             self.counted_versions.resolve_input(record, candidates)
-        elif is_refused_while_pending and not record.is_lost_input_current:
+        elif is_pending and record.has_input and not (record.is_counted or record.is_lost_input_current):
             # The owner would otherwise read the stored request as its input, although it never committed.
-            # A lost session keeps the latest request, which the node submits to its replacement.
             self._submissions.discard_stale_submission(record, stays_readable=False)
-            record.has_input = bool(request and request.earlier_inputs)
+            record.has_input = bool(record.refusal and request and request.earlier_inputs)
             self._registry.save_record(record)
-        if request:
+        if not self.is_settled(session_id):
             self._apply_event(session_id, RequestEvent.RESOLVED)
             self._host.call_later(0.0, partial(self._report_outcome, session_id))
 
@@ -501,6 +524,11 @@ class InputQueue(Component):
         del self._calls[session_id]
         call.end()
         record = record or self._registry.read_required_record(session_id)
+        if call.is_resumed and not (result is WriteResult.COMMITTED or self._can_count(session_id)):
+            if self._entry.get_input(session_id).is_superseded:
+                self.discard_savepoint(session_id)
+            if self._requests[session_id].savepoint is None:
+                result = WriteResult.SUPERSEDED
         savepoint = self._requests[session_id].savepoint
         is_repeat = savepoint is not None and savepoint.request == record.latest_request
         if not (result is WriteResult.COMMITTED or is_repeat or self._can_count(session_id)):
@@ -564,9 +592,8 @@ class InputQueue(Component):
 
     def _discard_stale_savepoints(self) -> None:
         if self.services.rollback_detector.loss_cause is not None:
-            for session_id, request in self._requests.items():
-                request.savepoint, request.is_ambiguous = None, True
-                self._save_request(session_id)
+            for session_id in self._requests:
+                self.discard_savepoint(session_id)
 
     def _save_request(self, session_id: bytes) -> None:
         self._host.write(REQUEST_PREFIX + session_id.hex(), encode(self._requests[session_id]))
@@ -574,6 +601,10 @@ class InputQueue(Component):
     def _apply_event(self, session_id: bytes, event: RequestEvent) -> None:
         request = self._requests[session_id]
         request.stage = get_next_stage(REQUEST_TRANSITIONS, request.stage, event)
+        replaced_inputs = [] if request.stage is RequestStage.SETTLED else request.list_replaced_inputs()
+        self._submissions.locks.retain_replaced_summaries(
+            session_id, (item.values for item in replaced_inputs)
+        )
         if request.stage is RequestStage.SETTLED:
             del self._requests[session_id]
             self._host.delete_prefix(REQUEST_PREFIX + session_id.hex())

@@ -17,6 +17,7 @@ ConfirmationCallback = Callable[[PeermeanError | None], None]
 class _Waiter:
     callback: ConfirmationCallback
     has_timeout: bool
+    requested_at: float | None
     is_replaced: bool = False
     """Whether it has made an earlier request, which may count although the current one fails."""
 
@@ -34,9 +35,13 @@ class RequestWaiters:
         return list(self._waiters)
 
     def add_waiter(
-        self, session_id: bytes, callback: ConfirmationCallback, timeout_seconds: float | None
+        self,
+        session_id: bytes,
+        callback: ConfirmationCallback,
+        timeout_seconds: float | None,
+        requested_at: float | None,
     ) -> None:
-        waiter = _Waiter(callback, has_timeout=timeout_seconds is not None)
+        waiter = _Waiter(callback, timeout_seconds is not None, requested_at)
         self._waiters.setdefault(session_id, []).append(waiter)
         if timeout_seconds is not None:
             self._host.call_later(timeout_seconds, partial(self._report_queued, session_id, waiter))
@@ -60,5 +65,6 @@ class RequestWaiters:
             waiters.remove(waiter)
             if not waiters:
                 del self._waiters[session_id]
-            reason = self._describe_delay(session_id)
-            waiter.callback(create_queued_error(session_id.hex(), reason, self._is_light))
+            error = create_queued_error(session_id.hex(), self._describe_delay(session_id), self._is_light)
+            error.requested_at = waiter.requested_at
+            waiter.callback(error)

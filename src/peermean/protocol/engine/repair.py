@@ -22,6 +22,7 @@ from functools import partial
 from peermean.protocol.chain.counted_versions import CountedVersions
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
+from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.period_locks import delete_lost_summary
 from peermean.protocol.sessions.registry import Registry, SessionRecord
@@ -126,6 +127,8 @@ class StoreRepair:
             if cause is not None and not is_confirmed:
                 stays_readable = cause == "unverified-disk" and record.has_input
                 self._submissions.discard_stale_submission(record, stays_readable)
+                if record.request_failure == WriteResult.CLOSED.name:  # The later disk may have sent it.
+                    record.request_failure = WriteResult.SUPERSEDED.name
                 self._registry.save_record(record)
             # No check ends without a verdict while an input is suspended, so a later one has confirmed it.
             if not is_unconfirmed or self._is_input_suspended(record):

@@ -12,6 +12,8 @@ therefore locks its topic and period, and its data, and is charged to the `expos
 A standing input without rows is counted, so it locks its period like any other. `min_period_hours` after it
 applies only to standing submissions, which would reveal it otherwise.
 
+Until a correction is committed, the data that it replaces can still count, and stays locked and charged.
+
 A later pass of a profit session follows the column of a protected one, except for `min_period_hours`.
 
 | Event                                                               | Method         | The session's lock |
@@ -24,7 +26,7 @@ A later pass of a profit session follows the column of a protected one, except f
 | Any other outcome                                                   | `settle_lock`  | Released           |
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
 
@@ -38,10 +40,12 @@ from peermean.protocol.sessions.history import HISTORY_PREFIX
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sessions.repeats import SUMMARY_PREFIX, RepeatSearch
 from peermean.statistics.names import normalize_name
+from peermean.statistics.repeats.differencing import is_repeat
 from peermean.statistics.repeats.exposure_report import Exposure
 from peermean.statistics.spec import SessionSpec
 
 RECENT_PREFIX = f"{LOCK_PREFIX}recent/"
+_REPLACED_PREFIX = f"{LOCK_PREFIX}replaced-summary/"
 _PERIOD_TOLERANCE = 0.01
 """Of `min_period_hours`. The announcements of a topic with that interval arrive with varying delays."""
 _OVERRIDE_HINT = (
@@ -109,9 +113,10 @@ class PeriodLocks:
         if not is_exact:
             replaced = self.get_lock(record).charge
             assessment = self.exposure.assess_submission(record.topic, summary, replaced)
+            uncharged_count = unfetched_count + len(self._find_replaced_repeats(record, summary))
             upper_bound = assessment._replace(
-                used_count=assessment.used_count + unfetched_count,
-                standing_count=assessment.standing_count + unfetched_count,
+                used_count=assessment.used_count + uncharged_count,
+                standing_count=assessment.standing_count + uncharged_count,
             )
             if not allow_repeat:
                 self.exposure.check_budget(upper_bound, standing)
@@ -147,6 +152,24 @@ class PeriodLocks:
         """Return the keys whose values `revert_lock` needs."""
         summary_keys = self._host.list_keys(_get_summary_prefix(record))
         return [get_lock_key(record), _get_recent_key(record), *summary_keys]
+
+    def retain_replaced_summaries(self, session_id: bytes, snapshots: Iterable[Mapping[str, bytes]]) -> None:
+        """`snapshots` has the values of `list_keys` for each earlier input that can still count."""
+        summaries = {
+            _REPLACED_PREFIX + key.removeprefix(SUMMARY_PREFIX): value
+            for values in snapshots
+            for key, value in values.items()
+            if key.startswith(SUMMARY_PREFIX)
+        }
+        prefix = f"{_REPLACED_PREFIX}{session_id.hex()}/"
+        if set(self._host.list_keys(prefix)) != summaries.keys() or self._host.list_lost_keys(prefix):
+            self._host.delete_prefix(prefix)
+            for key, summary in summaries.items():
+                self._host.write(key, summary)
+
+    def list_replacing_sessions(self) -> list[bytes]:
+        """Return the sessions of all roster versions for which `retain_replaced_summaries` has any."""
+        return [bytes.fromhex(_get_session_id(key)) for key in self._host.list_keys(_REPLACED_PREFIX)]
 
     def revert_lock(self, record: SessionRecord, values: Mapping[str, bytes]) -> None:
         """The input that had `values` still counts, so it is charged without any check."""
@@ -259,6 +282,21 @@ class PeriodLocks:
             raise RepeatedDataError(
                 f"the data mostly repeats the submission to session {_get_session_id(key)}. {_OVERRIDE_HINT}"
             )
+        if session_ids := self._find_replaced_repeats(record, summary):
+            raise RepeatedDataError(
+                f"the data mostly repeats the earlier submission to session {min(session_ids)}, which counts "
+                f"until its correction is committed. {_OVERRIDE_HINT}"
+            )
+
+    def _find_replaced_repeats(self, record: SessionRecord, summary: bytes) -> set[str]:
+        """Return the other sessions in which `summary` repeats a replaced input, and not the stored one."""
+
+        def list_repeats(prefix: str) -> list[str]:
+            keys = self._host.list_keys(prefix)
+            return [_get_session_id(key) for key in keys if is_repeat(summary, self._host.read(key) or b"")]
+
+        session_ids = set(list_repeats(_REPLACED_PREFIX)) - {record.session_id.hex()}
+        return {item for item in session_ids if not list_repeats(f"{SUMMARY_PREFIX}{item}/")}
 
     def _list_other_locks(self, record: SessionRecord) -> dict[str, PeriodLock]:
         """Return the locks of the other sessions with the topic and period of `record`, by session ID."""
