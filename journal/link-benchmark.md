@@ -36,6 +36,8 @@ Namespaces are held by descriptors instead of names, so a crash leaves none. A l
 
 Running nodes answered 473 submissions with 503. The routers dropped 2.5% of the packets, and the others waited 71 ms on average.
 
+A second run, with the restart and at a load average of 26, had its acknowledgements after 19.9, 25.5 and 40.2 s, and 553 answers of 503. Its results took 38 s: one dealer sent 81 MB after the close.
+
 | MB before / after the close | Median node | Busiest node |
 |---|---|---|
 | All | 25.7 / 15.2 | 60.7 / 24.2 |
