@@ -25,8 +25,6 @@ from peermean.protocol.summation.exchange import BatchTimer
 MAX_BUNDLE_BYTES = 2**19
 """A replica receives up to 30 times its bundle."""
 PREFERRED_BUNDLE_BYTES = 2**16
-PREFERRED_BUNDLE_COUNT = 4
-"""Each bundle has its own replicas, which costs every holder frames, but shortens the uploads."""
 MIN_SESSIONS_PER_GROUP = 4
 """The sessions of one group share their frames, but also its members' uplinks."""
 INDEXES_PER_UPLOAD = 4
@@ -57,6 +55,7 @@ class Manifest:
         self._has_bundles = False
         roster = services.roster
         self._indexes_per_member = SHARE_COUNT * len(roster.shard_assignment.shards) / roster.member_count
+        self._preferred_bundle_count = roster.protocol.preferred_bundle_count
 
     def add_session(self, index: int, item: DecidedSession) -> None:
         self.sessions[index], self._sizes[index] = item, ELEMENT_SIZE * item.session.layout.length
@@ -73,7 +72,7 @@ class Manifest:
             self.split_at_seconds = min(self.split_at_seconds, now_seconds + stall_seconds)
             return []
         self._has_bundles, self.split_at_seconds = True, now_seconds + SPLIT_STALL_COUNT * stall_seconds
-        return partition_sessions(self._sizes, self._indexes_per_member)
+        return partition_sessions(self._sizes, self._indexes_per_member, self._preferred_bundle_count)
 
     def create_timer(self) -> BatchTimer:
         upload_factor = max(self._indexes_per_member / INDEXES_PER_UPLOAD, 1)
@@ -117,7 +116,7 @@ def is_single_session(bundle_id: bytes) -> bool:
     return len(bundle_id) == DIGEST_SIZE
 
 
-def partition_sessions(sizes: Sequence[int], indexes_per_member: float) -> list[range]:
+def partition_sessions(sizes: Sequence[int], indexes_per_member: float, preferred_count: int) -> list[range]:
     """Return the indexes of each bundle's sessions, whose vectors have `sizes` bytes.
 
     If members hold several share indexes, the groups have common links. Up to 8 smaller bundles then add few
@@ -126,7 +125,7 @@ def partition_sessions(sizes: Sequence[int], indexes_per_member: float) -> list[
     load_factor = max(indexes_per_member, 1)
     bundle_count = min(
         math.ceil(load_factor * sum(sizes) / PREFERRED_BUNDLE_BYTES),
-        round(load_factor * PREFERRED_BUNDLE_COUNT),
+        round(load_factor * preferred_count),
         GROUPS_PER_SHARD,
     )
     bundles: list[range] = []
