@@ -108,6 +108,10 @@ class LaneMasks:
         groups = self._context.roster.shard_assignment.shards[shard_index].groups
         return select_lane_masks(groups, self._masks.get((session_id, shard_index), {}))
 
+    def list_masks(self, session_id: bytes, shard_index: int) -> list[LaneMask]:
+        """Return each dealer's first certified lane mask."""
+        return list(self._masks.get((session_id, shard_index), {}).values())
+
     def find_incomplete_sessions(self) -> set[bytes]:
         return {key for state in self._shards.values() for key in state.schedules}
 

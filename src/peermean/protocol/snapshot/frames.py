@@ -59,7 +59,7 @@ class SnapshotOffer(BaseFrame, tag=221, frozen=True):
     lane_mask_digests: dict[bytes, tuple[bytes, ...]]
     """By session ID."""
     lane_masks: tuple[LaneMask, ...]
-    """Each one once, since it can serve several sessions."""
+    """Each one once, since it can serve several sessions. An *abridged* offer has none."""
 
 
 class SnapshotSignature(BaseFrame, tag=222, frozen=True):

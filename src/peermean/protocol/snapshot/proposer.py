@@ -5,6 +5,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import chain
 
+from msgspec.structs import replace
+
 from peermean.crypto.sharing.parameters import GROUP_THRESHOLD
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.roster import FAULT_BOUND
@@ -166,7 +168,8 @@ class Proposer:
             elif self._lane_masks.find_selection(session_id, tables.shard_index):
                 ready_ids.append(session_id)
         for start in range(0, len(ready_ids), MAX_SESSIONS_PER_REPORT):
-            self._send_offer(ready_ids[start : start + MAX_SESSIONS_PER_REPORT])
+            is_abridged = self._services.roster.protocol.has_abridged_offers
+            self._send_offer(ready_ids[start : start + MAX_SESSIONS_PER_REPORT], is_abridged=is_abridged)
 
     def _fetch_reported_tables(self, session_id: bytes) -> None:
         sources = defaultdict(list)
@@ -175,7 +178,13 @@ class Proposer:
         for digest, holders in sources.items():
             self._tables.fetch_table(session_id, digest, holders)
 
-    def _send_offer(self, session_ids: Sequence[bytes], split_round_trips: float = STALL_ROUND_TRIPS) -> None:
+    def _send_offer(
+        self,
+        session_ids: Sequence[bytes],
+        split_round_trips: float = STALL_ROUND_TRIPS,
+        is_abridged: bool = False,
+    ) -> None:
+        """Only the first copies can be abridged: a cheating dealer may have withheld its notices."""
         roster, shard_index = self._services.roster, self._tables.shard_index
         tables, proposal = self._tables.build_proposal(session_ids)
         snapshots, lane_masks, digests = {}, {}, {}
@@ -198,7 +207,9 @@ class Proposer:
         self._offers[statement] = _PendingOffer(
             frame, snapshots, collector, backoff, recipients, groups, split_round_trips
         )
-        self._services.multicast_frame(recipients.take_due_peers(), frame)
+        self._services.multicast_frame(
+            recipients.take_due_peers(), replace(frame, lane_masks=()) if is_abridged else frame
+        )
         self._services.clock.set_active(True)
 
     def _split_offer(self, session_ids: Sequence[bytes], split_round_trips: float) -> None:

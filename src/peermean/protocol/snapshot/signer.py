@@ -91,14 +91,20 @@ class Signer:
         if not all(key in self._signed[session_id] for session_id, key in keys.items()):
             if (tables := self._resolve_tables(proposer, offer)) is None:
                 return
-            self._store_snapshots(offer, tables)
+            if (lane_masks := self._resolve_lane_masks(offer)) is None:
+                services.counters["snapshot_unknown_lane_masks"] += 1
+                return
+            self._verify_selections(offer, lane_masks)
+            self._store_snapshots(offer, tables, lane_masks)
         snapshots = {session_id: self._signed[session_id][key] for session_id, key in keys.items()}
         statement = compute_snapshot_statement(services.roster, offer.shard_index, snapshots)
         frame = SnapshotSignature(offer.shard_index, statement, services.identity.sign(statement))
         services.clock.call_when_durable(partial(services.send_frame, proposer, frame))
 
-    def _store_snapshots(self, offer: SnapshotOffer, tables: dict[bytes, Table]) -> None:
-        roster, lane_masks = self._services.roster, self._verify_lane_masks(offer)
+    def _store_snapshots(
+        self, offer: SnapshotOffer, tables: dict[bytes, Table], lane_masks: dict[bytes, LaneMask]
+    ) -> None:
+        roster = self._services.roster
         for session_id, table in tables.items():
             digests = offer.lane_mask_digests[session_id]
             if (table.digest, digests) not in self._signed[session_id]:
@@ -123,12 +129,27 @@ class Signer:
         self._waiting[awaited_ids[0]][proposer] = offer
         return None
 
-    def _verify_lane_masks(self, offer: SnapshotOffer) -> dict[bytes, LaneMask]:
-        """Return them by digest. Each session needs three dealers of one group, so that one is honest."""
-        roster = self._services.roster
+    def _resolve_lane_masks(self, offer: SnapshotOffer) -> dict[bytes, LaneMask] | None:
+        """Return the certified lane masks by digest, or None if an abridged offer names an unknown one."""
+        roster, digests = self._services.roster, set[bytes]().union(*offer.lane_mask_digests.values())
+        known = {
+            lane_mask.header.digest: lane_mask
+            for session_id in offer.sessions
+            for lane_mask in self._lane_masks.list_masks(session_id, offer.shard_index)
+        }
+        if roster.protocol.has_abridged_offers and not offer.lane_masks:
+            return known if digests <= known.keys() else None
         lane_masks = {lane_mask.header.digest: lane_mask for lane_mask in offer.lane_masks}
-        if lane_masks.keys() != set().union(*offer.lane_mask_digests.values()):
+        if lane_masks.keys() != digests:
             raise ProtocolViolationError("an offer does not have exactly the lane masks that it names")
+        for digest, lane_mask in lane_masks.items():
+            if lane_mask != known.get(digest):
+                verify_lane_mask_certificate(roster, lane_mask)
+        return lane_masks
+
+    def _verify_selections(self, offer: SnapshotOffer, lane_masks: dict[bytes, LaneMask]) -> None:
+        """Each session needs three dealers of one group, so that one is honest."""
+        roster = self._services.roster
         groups = roster.shard_assignment.shards[offer.shard_index].groups
         for session_id, digests in offer.lane_mask_digests.items():
             scopes = [lane_masks[digest].header.scope for digest in digests]
@@ -138,11 +159,6 @@ class Signer:
             for scope in scopes:
                 if scope.masked_shard_index != offer.shard_index or session_id not in scope.session_ids:
                     raise ProtocolViolationError("a lane mask is for another shard or session")
-        for lane_mask in lane_masks.values():
-            session_id = lane_mask.header.scope.session_ids[0]
-            if lane_mask not in (self._lane_masks.find_selection(session_id, offer.shard_index) or ()):
-                verify_lane_mask_certificate(roster, lane_mask)
-        return lane_masks
 
 
 def _list_snapshot_keys(offer: SnapshotOffer) -> dict[bytes, _SnapshotKey]:
