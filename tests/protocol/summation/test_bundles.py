@@ -44,7 +44,7 @@ def record_frames(network):
     ],
 )
 def test_bundles_cover_the_sessions_in_order(sizes, indexes_per_member, expected_lengths):
-    bundles = partition_sessions(sizes, indexes_per_member)
+    bundles = partition_sessions(sizes, indexes_per_member, preferred_count=4)
     assert list(map(len, bundles)) == expected_lengths
     assert list(chain(*bundles)) == list(range(len(sizes)))
 

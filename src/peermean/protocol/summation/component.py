@@ -24,6 +24,7 @@ from peermean.protocol.entry.running_sums import Shares
 from peermean.protocol.services import Services
 from peermean.protocol.summation.bundles import (
     MAX_BUNDLE_BYTES,
+    SPLIT_STALL_COUNT,
     DecidedSession,
     Manifest,
     StallReports,
@@ -58,6 +59,8 @@ from peermean.statistics.vector.component import PassTotals
 
 MAX_STAGE_LEAD = 8
 """A subscription that is further ahead of this member's stage is dropped. Its sender repeats it."""
+RETRY_STALL_COUNT = 2
+"""The stall timeouts after which a receiver subscribes to every source."""
 SHARE_PRIORITY = FLUSH_PRIORITY - 1
 """A holder's digests and its subscriptions go to the same peers, and so share their frames."""
 REPAIR_ROUND_TRIPS = 0.25
@@ -195,15 +198,17 @@ class SummationComponent(Component):
         lost_peers, self._lost_peers = self._lost_peers, set()
         now_seconds = self.services.clock.get_seconds()
         self._update_timers(now_seconds)
+        timers = (summation.context.timer for summation in self._summations.values())
+        extension_seconds = max((timer.extension_seconds for timer in timers), default=0.0)
         for peer in sorted(lost_peers):
             self._exchange.repeat_poll(peer)
         for manifest in self._manifests.values():
-            if now_seconds >= manifest.split_at_seconds:
+            if now_seconds >= manifest.split_at_seconds + SPLIT_STALL_COUNT * extension_seconds:
                 self._split_manifest(manifest)
         awaited_peers: defaultdict[BatchTimer, set[int]] = defaultdict(set)
         for bundle_id, summation in self._summations.items():
             record = self._records[bundle_id]
-            is_stalled = now_seconds >= record.retry_at_seconds
+            is_stalled = now_seconds >= record.retry_at_seconds + RETRY_STALL_COUNT * extension_seconds
             if is_stalled:
                 backoff_seconds = min(
                     summation.context.timer.get_elapsed_seconds(), INVENTORY_INTERVAL_SECONDS
@@ -253,7 +258,7 @@ class SummationComponent(Component):
             return
         if record.stall_reports.is_conclusive(self.services.roster.shard_assignment):
             manifest = self._manifests[summation.context.timer.slot_number]
-            manifest.split_at_seconds = self.services.clock.get_seconds()
+            manifest.split_at_seconds = -math.inf
             self._split_manifest(manifest)
 
     def _report_missing_shares(self, summation: SessionSum, key: Key) -> None:
@@ -291,7 +296,7 @@ class SummationComponent(Component):
             )
             for session_id in summation.session_ids:
                 self._sessions[session_id].summations.append(summation)
-            record.publisher.resend_interval_seconds = 2 * timer.get_stall_seconds()
+            record.publisher.resend_interval_seconds = RETRY_STALL_COUNT * timer.get_stall_seconds()
             record.retry_at_seconds = timer.started_at_seconds + record.publisher.resend_interval_seconds
             summation.start()
             for key in self._sessions[summation.session_ids[0]].shares:

@@ -5,13 +5,15 @@ The manifest lists the holders that were running at the close, so only the other
 subscription. An awaited source is polled after a silence, which finds later failures.
 
 A false failure makes further members decode, so under overload it would cause more of them. Frames therefore
-overtake the queued jobs, and a peer must be much slower than most to have failed.
+overtake the queued jobs, and a peer must be much slower than most to have failed. The timeouts grow with the
+delay of the median peer's payloads, so slower or busier uplinks postpone the replacements.
 
 A frame costs more than its contents, and any frame is an acknowledgement. So two requests that cross answer
 each other, and a subscription that precedes the manifest is answered by the first frame after the manifest.
 """
 
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -46,8 +48,10 @@ LARGE_BATCH_BYTES = 2**17
 UPLOAD_VECTOR_COUNT = 8
 """The vectors per session that a holder uploads in its longest step."""
 ALLOWANCE_SHARE = 0.5
-UPLOAD_GROWTH_FACTOR = 8
-"""A later step's upload may take this many times as long as the longest so far."""
+UPLOAD_GROWTH_FACTOR = 3
+"""A payload may take this many times `BatchTimer.payload_seconds`."""
+LAG_FACTOR = 2
+"""Likewise for a replica's lag behind its group. Each one awaits other uplinks."""
 POLL_INTERVAL_SHARE = 0.25
 LARGE_BATCH_POLL_FACTOR = 2
 """Its members are busy, so an awaited peer is polled only after this many reply timeouts of silence."""
@@ -76,7 +80,19 @@ class BatchTimer:
         self.reply_timeout_seconds = REQUEST_ROUND_TRIPS * clock.round_trip_seconds
         self.late_peers: set[int] = set()
         """Those that reply, but have not started this manifest in time."""
-        self.upload_seconds = UPLOAD_VECTOR_COUNT * vector_bytes / MIN_UPLINK_BYTES_PER_SECOND
+        self.payload_seconds: float | None = None
+        """The median peer's longest time from a digest to its payload, or None before the first payload."""
+        self._min_upload_seconds = UPLOAD_VECTOR_COUNT * vector_bytes / MIN_UPLINK_BYTES_PER_SECOND
+
+    @property
+    def upload_seconds(self) -> float:
+        """The limit for a holder's longest step."""
+        return max(self._min_upload_seconds, UPLOAD_GROWTH_FACTOR * (self.payload_seconds or 0.0))
+
+    @property
+    def extension_seconds(self) -> float:
+        """What the measured delays have added to `upload_seconds`."""
+        return self.upload_seconds - self._min_upload_seconds
 
     @property
     def hedge_seconds(self) -> float:
@@ -85,15 +101,27 @@ class BatchTimer:
     def get_elapsed_seconds(self) -> float:
         return self.clock.get_seconds() - self.started_at_seconds
 
-    def get_allowance_seconds(self) -> float:
-        """Return how long a live peer may be uploading. The earlier steps show how slow the links are."""
-        return min(self.upload_seconds, ALLOWANCE_SHARE * (self.get_elapsed_seconds() - self.idle_seconds))
+    def get_allowance_seconds(self, max_seconds: float = math.inf) -> float:
+        """Return how long a live peer may be uploading. The earlier steps show how slow the links are.
+
+        `max_seconds` does not limit the part that follows the measured delays.
+        """
+        elapsed_seconds = self.get_elapsed_seconds()
+        lag_seconds = min(LAG_FACTOR * (self.payload_seconds or 0.0), elapsed_seconds)
+        step_seconds = ALLOWANCE_SHARE * (elapsed_seconds - self.idle_seconds)
+        return max(min(self.upload_seconds, step_seconds, max_seconds), lag_seconds)
+
+    def estimate_payload_seconds(self) -> float:
+        """Return how long a payload may follow its digest, given the earlier payloads or else steps."""
+        if self.payload_seconds is None:
+            return min(ALLOWANCE_SHARE * self.get_elapsed_seconds(), self.upload_seconds)
+        return UPLOAD_GROWTH_FACTOR * self.payload_seconds
 
     def get_stall_seconds(self) -> float:
         return STALL_ROUND_TRIPS * self.clock.round_trip_seconds + self.upload_seconds
 
     def has_hedge_expired(self, since_seconds: float, max_allowance_seconds: float = math.inf) -> bool:
-        allowance_seconds = min(self.get_allowance_seconds(), max_allowance_seconds)
+        allowance_seconds = self.get_allowance_seconds(max_allowance_seconds)
         return self.clock.get_seconds() - since_seconds > self.hedge_seconds + allowance_seconds
 
 
@@ -104,11 +132,13 @@ class PeerRecord:
     awaited_since_seconds: float = math.inf
     """When the oldest update that it has not acknowledged was sent."""
     upload_since_seconds: float = math.inf
-    """When its latest digest arrived, or a later request for a payload left."""
+    """When its latest digest arrived, or a later request for a payload left, with no payload pending."""
+    payload_seconds: float | None = None
+    """The longest time from then to a payload."""
     reply_seconds: float = 0.0
     """The delay of its latest acknowledgement."""
     pending_payload_count: int = 0
-    """Those that its latest update has announced, and that have not arrived."""
+    """Those that its updates have announced, and that have not arrived."""
     is_request_in_flight: bool = False
     """Whether a request for a reply has left since its last frame, and since the last link loss."""
     is_silent: bool = False
@@ -134,8 +164,6 @@ class Exchange:
         self.services = services
         self.slot_number = -1
         self.peers: defaultdict[int, PeerRecord] = defaultdict(PeerRecord)
-        self.max_upload_seconds: float | None = None
-        """The longest time from a peer's digest to its payload, or None before the first payload."""
         self.verdict_revision = 0
         """It rises whenever `has_failed` or `is_payload_overdue` may have become true for a peer."""
         self._outboxes: defaultdict[int, _Outbox] = defaultdict(_Outbox)
@@ -147,7 +175,7 @@ class Exchange:
         record = self.peers[peer]
         outbox = self._queue_update(peer)
         outbox.subscriptions.append(subscription)
-        if subscription.needs_payload:
+        if subscription.needs_payload and record.pending_payload_count <= 0:
             record.upload_since_seconds = self.services.clock.get_seconds()
         if not self.is_known_to_run(peer, timer):
             is_sole_source = subscription.needs_payload and subscription.key.kind not in SHARE_KINDS
@@ -174,9 +202,11 @@ class Exchange:
             if not is_early:
                 self._queue_update(peer)
         self.record_frame(peer, update.slot_number)
-        record.pending_payload_count = update.payload_count
         if update.digests:
-            record.is_overdue, record.upload_since_seconds = False, record.heard_at_seconds
+            record.is_overdue = False
+            if record.pending_payload_count <= 0:
+                record.upload_since_seconds = record.heard_at_seconds
+        record.pending_payload_count = max(record.pending_payload_count, 0) + update.payload_count
 
     def start_slot(self, timer: BatchTimer) -> None:
         self.update_late_peers(timer)
@@ -191,17 +221,10 @@ class Exchange:
         record.pending_payload_count -= len(frame.payloads)
         if peer != self.services.own_index:
             upload_seconds = record.heard_at_seconds - record.upload_since_seconds
-            self.max_upload_seconds = max(self.max_upload_seconds or 0.0, upload_seconds)
-
-    def estimate_upload_seconds(self, timer: BatchTimer) -> float:
-        """Return how long a payload may follow its digest, given the earlier payloads or else steps."""
-        if self.max_upload_seconds is None:
-            return min(ALLOWANCE_SHARE * timer.get_elapsed_seconds(), timer.upload_seconds)
-        return min(UPLOAD_GROWTH_FACTOR * self.max_upload_seconds, timer.upload_seconds)
+            record.payload_seconds = max(record.payload_seconds or 0.0, upload_seconds)
 
     def clear_records(self) -> None:
         self.peers.clear()
-        self.max_upload_seconds = None
 
     def record_lie(self, peer: int, counter_name: str, description: str) -> None:
         self.peers[peer].has_lied = True
@@ -247,6 +270,8 @@ class Exchange:
     def update_late_peers(self, timer: BatchTimer) -> None:
         """Judge each peer once per round. All receivers of the batch share the verdicts."""
         self._update_reply_timeout(timer)
+        delays = [item.payload_seconds for item in self.peers.values() if item.payload_seconds is not None]
+        timer.payload_seconds = statistics.median_low(delays) if delays else None
         now_seconds, allowance_seconds = self.services.clock.get_seconds(), timer.get_allowance_seconds()
         start_deadline_seconds = timer.started_at_seconds + timer.hedge_seconds
         late_peers = set()

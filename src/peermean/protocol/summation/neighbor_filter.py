@@ -78,7 +78,7 @@ class NeighborFilter(Receiver):
         self._spread_seconds = now_seconds - self._first_digest_at_seconds
         if self._has_quorum(peer, digest):
             self._accepted_digest = digest
-            self._upload_seconds = self._exchange.estimate_upload_seconds(self._timer)
+            self._upload_seconds = self._timer.estimate_payload_seconds()
             self._payload_sources = dict.fromkeys(self._payload_sources, now_seconds)
             if self._digests.keys().isdisjoint(self._payload_sources):
                 clock = self._timer.clock
@@ -210,6 +210,8 @@ class NeighborFilter(Receiver):
             return False
         since_seconds = self._payload_sources[peer]
         if peer in self._digests:
+            if self._timer.payload_seconds is not None:
+                self._upload_seconds = self._timer.estimate_payload_seconds()
             timeout_seconds = self._timer.hedge_seconds + self._upload_seconds
             is_late = self._timer.clock.get_seconds() - since_seconds > timeout_seconds
         else:

@@ -1,7 +1,8 @@
 """A replica's opening of one shared vector: 36 shares on one polynomial, despite 16 false ones.
 
 Every holder sends the digests of its shares. Only the *sources* send the shares themselves: enough to
-determine the polynomial, and a few spare ones. All holders become sources if one is false or late.
+determine the polynomial, and a few spare ones. Late sources are replaced once. After a second timeout, or if
+a share is false, all holders become sources.
 """
 
 import math
@@ -67,6 +68,7 @@ class ShareCollector(Receiver):
         self._sources: set[int] = set()
         self._quorum_at_seconds = self._half_basis_at_seconds = math.inf
         """When 36 indexes had answered, and when half of the necessary shares had arrived."""
+        self._replaced_at_seconds: float | None = None
         self._is_pushed = is_packed and services.own_index in context.get_replicas(key)
         if self._is_pushed:
             self._sources.update(list_push_sources(context, key, services.own_index))
@@ -100,7 +102,11 @@ class ShareCollector(Receiver):
         if len(self._sources) < len(self._holders) and self._has_hedge_expired():
             for holder in self._list_awaited_sources():
                 self._exchange.record_overdue_payload(holder)
-            self.subscribe_to_all()
+            if self._replaced_at_seconds is None:
+                self._replaced_at_seconds = timer.clock.get_seconds()
+                self._request_shares(self._select_sources())
+            else:
+                self.subscribe_to_all()
         elif self._have_verdicts_changed():
             self._request_shares(self._select_sources())
         if (
@@ -174,4 +180,5 @@ class ShareCollector(Receiver):
             return False
         half_basis_seconds = max(self._half_basis_at_seconds - self._quorum_at_seconds, 0)
         upload_seconds = min(2 * half_basis_seconds, timer.upload_seconds)
-        return timer.clock.get_seconds() - self._quorum_at_seconds > timer.hedge_seconds + upload_seconds
+        since_seconds = self._replaced_at_seconds or self._quorum_at_seconds
+        return timer.clock.get_seconds() - since_seconds > timer.hedge_seconds + upload_seconds
