@@ -49,12 +49,12 @@ class Scenario:
         return self.network.alter_frames(members, frame_type, alter_in_shard)
 
     def capture_offer(self):
-        """Close the session, and return an honest offer. No signer gets any."""
+        """Close the session, and return an honest offer with its lane masks. No signer gets any."""
         offers = []
         self.alter_frames(self.network.members, SnapshotOffer, offers.append)
         self.network.close_sessions(self.session_id)
-        self.network.simulation.run_until(lambda: bool(offers))
-        return offers[0]
+        self.network.simulation.run_until(lambda: any(offer.lane_masks for offer in offers))
+        return next(offer for offer in offers if offer.lane_masks)
 
     def collect_signatures(self, offers):
         """Send `offers` to all holders as the first proposer. Return each signer with its frame."""
@@ -153,6 +153,31 @@ def test_invalid_offer_gets_no_signature(forgery):
     offer = scenario.capture_offer()
     assert not scenario.collect_signatures([FORGERIES[forgery](scenario, offer)])
     assert scenario.network.sum_counter("protocol_violations") == len(scenario.proposers) - 1
+
+
+@pytest.mark.parametrize("forgery", ["two lane masks", "one lane mask thrice", "four lane masks"])
+def test_abridged_offer_with_an_invalid_selection_gets_no_signature(forgery):
+    scenario = Scenario(9)
+    offer = FORGERIES[forgery](scenario, scenario.capture_offer())
+    assert not scenario.collect_signatures([replace(offer, lane_masks=())])
+    assert scenario.network.sum_counter("protocol_violations") == len(scenario.proposers) - 1
+
+
+@pytest.mark.parametrize("forgery", [None, "lane masks of another shard", "lane masks of another session"])
+def test_abridged_offer_gets_signatures_only_for_the_known_lane_masks_of_its_sessions(forgery):
+    scenario = Scenario(9)
+    offer = scenario.capture_offer()
+    offer = FORGERIES[forgery](scenario, offer) if forgery else offer
+    signatures = scenario.collect_signatures([replace(offer, lane_masks=())])
+    assert len(signatures) == (0 if forgery else len(scenario.proposers) - 1)
+
+
+def test_offer_is_repeated_with_the_lane_masks_that_its_signers_lack():
+    scenario = Scenario()
+    for member in scenario.proposers[2:]:
+        scenario.network.get_component(member).lane_masks._masks.clear()
+    scenario.check_close()
+    assert scenario.network.sum_counter("snapshot_unknown_lane_masks") > 0
 
 
 def test_offer_with_an_invented_withdrawal_gets_no_signature():

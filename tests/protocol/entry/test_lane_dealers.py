@@ -41,7 +41,6 @@ def start_endless_uploads(network):
         )
         network.submit_input(member, session_id)
     network.simulation.run_for(0.5)
-    return session_id
 
 
 def test_burst_of_admissions_shares_its_lane_masks():
@@ -100,19 +99,19 @@ def test_each_absent_dealer_is_replaced_by_one_holder(paused_count):
     assert dealers == set(orders[0][paused_count : paused_count + LANE_MASK_COUNT])
 
 
-@pytest.mark.parametrize("cause", ["own close", "earlier close", "timeout"])
-def test_lane_masks_yield_to_entries_until_a_close_or_a_timeout(cause):
+@pytest.mark.parametrize("cause", ["close", "timeout"])
+def test_lane_masks_yield_to_entries_until_their_close_or_a_timeout(cause):
     network = EntryNetwork(9, lane_count=20_000)
-    earlier_id = start_endless_uploads(network)
+    start_endless_uploads(network)
     earlier_count, session_id = count_dealings(network), network.open_session()
-    network.simulation.run_for(10)
+    network.simulation.run_for(MAX_YIELD_SECONDS / 2)
     assert count_dealings(network) == earlier_count
     if cause == "timeout":
-        network.simulation.run_for(MAX_YIELD_SECONDS - 10)
+        network.simulation.run_for(MAX_YIELD_SECONDS / 2)
     else:
         for member in range(9):
             for holder in network.get_component(member).registers.holders.values():
-                holder.freeze_sessions([session_id if cause == "own close" else earlier_id])
+                holder.freeze_sessions([session_id])
     network.simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds=2)
 
 

@@ -47,7 +47,7 @@ BATCH_SECONDS = 1.5 * IDLE_ROUND_SECONDS
 """The intended duration of a dealing. An entry that needs this member's uplink can wait as long."""
 MAX_DEALING_ROUND_TRIPS = 2 * VIEW_ROUND_TRIPS
 """A longer dealing has probably waited for an outage to end."""
-MAX_YIELD_SECONDS = 30 * IDLE_ROUND_SECONDS
+MAX_YIELD_SECONDS = 10 * IDLE_ROUND_SECONDS
 """From a session's admission. Entries that never end would otherwise postpone its lane masks to the close."""
 
 
@@ -228,10 +228,7 @@ class LaneMasks:
             self._entry_at_round_trips = now
 
     def _is_idle(self) -> bool:
-        """Return whether this holder lacks lane masks, and could begin a dealing.
-
-        Any session's close ends the wait for entries: in a series they never end, and other closes follow.
-        """
+        """Return whether this holder lacks lane masks, and could begin a dealing."""
         session_ids = self.find_incomplete_sessions()
         if self._dealing or self._is_probing or not session_ids:
             return False
@@ -243,7 +240,7 @@ class LaneMasks:
         return (
             self._previous_round_trips - self._entry_at_round_trips >= ENTRY_GAP_ROUND_TRIPS
             or age_seconds > MAX_YIELD_SECONDS
-            or any(map(self._is_frozen, self._context.sessions))
+            or any(map(self._is_frozen, session_ids))
         )
 
     def _begin_dealing(self) -> None:

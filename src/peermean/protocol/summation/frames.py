@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from peermean.protocol.core.frames import BaseFrame
+from peermean.protocol.core.frames import BackgroundMixin, BaseFrame
 
 
 class Kind(IntEnum):
@@ -66,8 +66,8 @@ class SummationUpdate(BaseFrame, tag=240, frozen=True):
     """The payloads that follow this update. Any reply waits behind them."""
 
 
-class SummationPayloads(BaseFrame, tag=241, frozen=True):
-    """It follows the update, so that no digest waits for an upload."""
+class SummationPayloads(BackgroundMixin, BaseFrame, tag=241, frozen=True):
+    """It follows the update, and later updates can overtake it, so that no digest waits for an upload."""
 
     slot_number: int
     payloads: list[Payload]

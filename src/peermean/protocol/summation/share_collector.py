@@ -104,6 +104,7 @@ class ShareCollector(Receiver):
                 self._exchange.record_overdue_payload(holder)
             if self._replaced_at_seconds is None:
                 self._replaced_at_seconds = timer.clock.get_seconds()
+                self._exchange.services.counters["summation_share_hedges"] += 1
                 self._request_shares(self._select_sources())
             else:
                 self.subscribe_to_all()
