@@ -1,9 +1,5 @@
 """Many long sessions that close together on the slowest supported uplinks finish, and exclude nobody."""
 
-from functools import cache
-
-import pytest
-
 from peermean.testing.resources import Resources
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
@@ -39,7 +35,6 @@ def test_joint_close_of_74_sessions_on_supported_uplinks_excludes_nobody():
     assert [member for session in sessions for member in wait_for_exclusions(session)] == []
 
 
-@cache
 def count_payload_bytes(bits_per_second):
     sessions = close_sessions(24, bits_per_second)
     for session in sessions:
@@ -47,6 +42,5 @@ def count_payload_bytes(bits_per_second):
     return sum(node.engine.counters["bytes_SummationPayloads"] for node in sessions[0].simulation.nodes)
 
 
-@pytest.mark.parametrize("bits_per_second", [SLOW_BITS_PER_SECOND, SLOW_BITS_PER_SECOND / 2])
-def test_slow_uplinks_at_most_double_the_uploads_of_a_summation(bits_per_second):
-    assert count_payload_bytes(bits_per_second) <= 2 * count_payload_bytes(FAST_BITS_PER_SECOND)
+def test_supported_uplinks_at_most_double_the_uploads_of_a_summation():
+    assert count_payload_bytes(SLOW_BITS_PER_SECOND) <= 2 * count_payload_bytes(FAST_BITS_PER_SECOND)

@@ -47,7 +47,7 @@ BATCH_SECONDS = 1.5 * IDLE_ROUND_SECONDS
 """The intended duration of a dealing. An entry that needs this member's uplink can wait as long."""
 MAX_DEALING_ROUND_TRIPS = 2 * VIEW_ROUND_TRIPS
 """A longer dealing has probably waited for an outage to end."""
-MAX_YIELD_SECONDS = 10 * IDLE_ROUND_SECONDS
+MAX_YIELD_SECONDS = 30 * IDLE_ROUND_SECONDS
 """From a session's admission. Entries that never end would otherwise postpone its lane masks to the close."""
 
 
