@@ -82,7 +82,7 @@ _PRIVATE_PATTERN = re.compile(
     "(?:roster/[^/]+/)?(?:submission|input-request|counted-versions/query|unshared-request)/"
     "|lock/(?:summary|replaced-summary|repeat-filter|exposure/set)/"
     "|node/(?:checked-files|limit-readings|read-options|standing-notices|profit-sessions)/"
-    "|node/(?:exported-loads|exported-load-uses|pending-exports|submitted-exports)/"
+    "|node/(?:exported-loads|exported-load-uses|latest-export-use|pending-exports|submitted-exports)/"
 )
 
 

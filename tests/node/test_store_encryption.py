@@ -11,6 +11,9 @@ from peermean.client import Client
 from peermean.errors import UnavailableError
 from peermean.light.store import STORE_FILE_NAME
 from peermean.membership.identity import Identity
+from peermean.owner.automation.export_decisions import ExportSummary, SubmittedExport
+from peermean.owner.automation.export_files import ExportOutline
+from peermean.owner.automation.export_store import ExportStore
 from peermean.storage.archive_file import ArchivedValue
 from peermean.storage.database import Database
 from peermean.storage.store import Store
@@ -114,6 +117,18 @@ def test_values_follow_the_key_file_and_survive_a_wrong_one(tmp_path, is_archive
         run_with_store(tmp_path, Identity.generate("acme"), read_values)
     for successor in (identity.generate_successor(), Identity.generate("acme").add_retired_keys(identity)):
         assert run_with_store(tmp_path, successor, read_values) == (plain_values | values, [])
+
+
+def test_outline_of_a_standing_file_is_encrypted(tmp_path):
+    """It has the first field of some lines, which is the cost if that is the file's first column."""
+
+    async def save_export(store):
+        store.enable_encryption()
+        export = SubmittedExport(ExportSummary(b"", b"", row_count=2), first_submitted_at=0)
+        ExportStore(store).save_export("van", "01", export, ExportOutline((b"3104.87,",), (b"3104.87,",), 2))
+        return await read_stored_values(store)
+
+    assert not any(map(has_cost, run_with_store(tmp_path, Identity.generate("acme"), save_export).values()))
 
 
 @pytest.mark.parametrize("protocol_version", [6, 7])

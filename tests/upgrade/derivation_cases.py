@@ -44,6 +44,7 @@ class DerivationCase(msgspec.Struct, array_like=True):
             light_liar_bound=self.light_liar_bound,
             version5_light_liar_bound=self.light_liar_bound,
             byzantine_bound=self.byzantine_bound,
+            protocol=SimpleNamespace(has_light_passes=False),
             policy=SimpleNamespace(
                 contributor_threshold=self.contributor_threshold,
                 minimum_inputs=5,
