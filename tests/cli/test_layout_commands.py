@@ -47,5 +47,13 @@ def test_printed_flags_confirm_a_layout_for_the_next_period(client, tmp_path):
     assert client.get_input(session_id)[0].cost == 2200
 
     file.write_text("lane,linehaul,fuel\nA-B,1500,400\n")
-    output = run_command("session", "submit", session_id, file, "--cost-column", "linehaul")
-    assert "Not counted: the charges in 'fuel'." in output
+    output = run_command(
+        "session",
+        "submit",
+        session_id,
+        file,
+        "--cost-column",
+        "linehaul",
+        expected_code=ExitCode.INVALID_INPUT,
+    )
+    assert find_flags(output, "Add it to the cost") == ["--cost-column", "fuel"]

@@ -199,7 +199,8 @@ def test_unquoted_decimal_comma_before_a_numeric_column_is_an_error(text):
 
 @pytest.mark.parametrize(("column", "value"), [("loads", "5"), ("loads", ""), ("month", "05")])
 def test_whole_costs_before_small_numbers_are_read(column, value):
-    assert read_costs(f"lane,cost,{column}\nSEA-PDX,1412,12\nDEN-SLC,880,{value}\n") == {
+    text = f"lane,cost,{column}\nSEA-PDX,1412,12\nDEN-SLC,880,{value}\n"
+    assert read_costs(text, create_spec(period="2027")) == {
         "SEA-PDX": 1412,
         "DEN-SLC": 880,
     }

@@ -37,10 +37,11 @@ def test_cited_load_is_an_error_until_it_has_a_meaning(name):
     for meaning, expected in (("skip", 1900), ("count", 2233.33)):
         entry = f"load:{number}={meaning}"
         assert entry in str(raised.value)
-        costs = read_costs(data, SPEC, value_meaning=entry, **OPTIONS)
+        costs = read_costs(data, SPEC, value_meaning=(entry, "footer:*=count"), **OPTIONS)
         assert costs == {"CHI-ATL": pytest.approx(expected, abs=0.01)}
 
 
 @pytest.mark.parametrize("name", ORDINARY_FILES)
-def test_other_remark_needs_no_option(name):
-    assert read_costs(ORDINARY_FILES[name], SPEC, **OPTIONS) == {"CHI-ATL": pytest.approx(2233.33, abs=0.01)}
+def test_other_remark_cancels_no_load(name):
+    options = OPTIONS | ({"value_meaning": "footer:*=count"} if name.startswith("foot") else {})
+    assert read_costs(ORDINARY_FILES[name], SPEC, **options) == {"CHI-ATL": pytest.approx(2233.33, abs=0.01)}

@@ -53,7 +53,11 @@ def create_side_case(names, cells, remedy=None):
     )
 
 
-ONLY_LINEHAUL = {"filter_column": "Type", "filter_value": "Linehaul"}
+ONLY_LINEHAUL = {
+    "filter_column": "Type",
+    "filter_value": "Linehaul",
+    "value_meaning": ("Type:Fuel=skip", "Type:Fuel lump sum=skip"),
+}
 CASES = {
     "merged_kind": create_merged_case("Load", "FTL", "FTL"),
     "merged_kind_with_digit": create_merged_case("Load", "FTL 53ft", "FTL 53ft"),

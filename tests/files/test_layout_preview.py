@@ -29,7 +29,7 @@ ANSWERS = {
     exports.create_database_dump: ["Leave them out", "Add it to the cost"],
     exports.create_change_log: ["take the latest by 'revision'"],
     exports.create_stop_list: ["Each repeats the load's total"],
-    exports.create_mileage_rates: ["Add it to the cost", "It is a minimum charge"],
+    exports.create_mileage_rates: ["Rate/Mile", "Add it to the cost", "It is a minimum charge"],
     exports.create_percentage_rates: ["Add it to the cost", "A percentage"],
     exports.create_bid_workbook: ["Read 'Dry'"],
     exports.create_lane_summary: ["Divide it by 'loads'"],
@@ -203,7 +203,6 @@ def test_bad_file_is_a_question(data):
         "lane,cost,abzug\nCHI-ATL,1900.00,1200.00\nCHI-ATL,2100.00,1200.00\n",
         "lane,cost,abzug\nCHI-ATL,2000.00,0.125\n",
         "lane,cost,loads\nCHI-ATL,3800,2\n",
-        "lane,cost\nCHI-ATL,1800\nSome loads were dropped,\n",
     ],
 )
 def test_preview_asks_about_what_an_unconfirmed_layout_passes(text):

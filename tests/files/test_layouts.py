@@ -229,7 +229,7 @@ def test_markup_saved_as_xls_is_named(text):
 
 
 def create_formula_workbook(formula, result, calculation):
-    data = create_workbook([["Lane", "Base", "Fuel", "Cost"], ["SEA-PDX", 1200, 212.5, 7]])
+    data = create_workbook([["Lane", "Base", "Extra", "Cost"], ["SEA-PDX", 1200, 212.5, 7]])
     data = replace_in_workbook(
         data, "xl/worksheets/sheet1.xml", b"<v>7", f"<f>{formula}</f><v>{result}".encode()
     )

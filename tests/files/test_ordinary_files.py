@@ -17,7 +17,7 @@ ADDED = {"cost_column": ("linehaul", "fuel")}
         ('lane,cost,notes,miles\nSEA-PDX,700,"Dock 4, Gate B\nCall first",174\nDEN-SLC,880,,520\n', {}),
         ("lane,cost,pallets\nSEA-PDX,700,22\nDEN-SLC,880,26\n", {}),
         ("lane,cost,equipment\nSEA-PDX,700,53 Van\nDEN-SLC,880,48 Van\n", {}),
-        ("lane,cost,fsc\nSEA-PDX,700,22%\nDEN-SLC,880,26%\n", {}),
+        ("lane,cost,fsc\nSEA-PDX,700,22%\nDEN-SLC,880,26%\n", {"value_meaning": "fsc:*=count"}),
         ("lane,cost,min,max\nSEA-PDX,700,0,6000\nDEN-SLC,880,50,6000\n", {}),
         ("lane,linehaul,fuel,basis\nSEA-PDX,680,20,Per shipment\nDEN-SLC,880,0,\n", ADDED),
         ("lane,Linehaul (CAD),Fuel\nSEA-PDX,$600.00,$100.00\nDEN-SLC,$800.00,$80.00\n", ADDED),

@@ -1,8 +1,13 @@
 """Files that would give a part of a cost, or that of other loads. Each answer gives the right cost."""
 
+from datetime import UTC, date, datetime
+
 import pytest
 
-from peermean.errors import InvalidInputError
+from peermean.errors import ConflictError, InvalidInputError
+from peermean.files.costs.cost_tables import compute_layout_code
+from peermean.files.costs.submissions import parse_file
+from peermean.files.options import ReadOptions
 from peermean.statistics.catalog import LaneSpec
 from tests.files.support import create_spec, create_workbook, preview_file, read_costs
 
@@ -80,7 +85,41 @@ def test_filter_does_not_dismiss_a_charge():
     options = LOADS | {"filter_column": "charge", "filter_value": "Linehaul"}
     answer = {"filter_column": ("charge", "charge"), "filter_value": ("Linehaul", "Fuel")}
     check_answer(CHARGES, FUEL_SPEC, options, "removes the charge 'Fuel'", answer, 1900)
-    assert read_costs(CHARGES, SPEC, **options) == {"CHI-ATL": 1500}
+    check_answer(CHARGES, SPEC, options, "removes the charge", {"value_meaning": "charge:Fuel=skip"}, 1500)
+
+
+def test_filter_does_not_dismiss_a_charge_with_an_unknown_code():
+    options = LOADS | {"filter_column": "charge", "filter_value": "Linehaul"}
+    answer = {"filter_column": ("charge", "charge"), "filter_value": ("Linehaul", "FUE")}
+    answer["value_meaning"] = "charge:FUE=add"
+    check_answer(CHARGES.replace("Fuel", "FUE"), SPEC, options, "has another amount", answer, 1900)
+
+
+@pytest.mark.parametrize(
+    ("column", "name"),
+    [("Linehaul", "Fuel"), ("Fracht", "Dieselzuschlag"), ("cost", "FSC"), ("Rate", "ACC1")],
+)
+def test_unread_charge_needs_a_role_if_the_session_does_not_define_its_costs(column, name):
+    text, options = f"lane,{column},{name}\nCHI-ATL,1500,400\n", {"cost_column": column}
+    check_answer(text, SPEC, options, "is not counted", {"cost_column": (column, name)}, 1900)
+    assert read_costs(text, SPEC, **options, value_meaning=f"{name}:*=count") == {"CHI-ATL": 1500}
+
+
+@pytest.mark.parametrize(("header", "values"), [("Linehaul", "1500"), ("Linehaul,Tolls", "1450,50")])
+def test_total_whose_terms_omit_a_charge_lacks_it(header, values):
+    text = f"lane,{header},Total,Fuel\nCHI-ATL,{values},1500,400\n"
+    answer = {"cost_column": ("Total", "Fuel"), "value_meaning": "Total=add"}
+    check_answer(text, FUEL_SPEC, {"cost_column": "Total"}, "'fuel' has an amount", answer, 1900)
+
+
+def test_caption_about_an_included_charge_needs_an_answer():
+    text = "lane,cost\nCHI-ATL,1900\nPlus fuel,\n"
+    check_answer(text, FUEL_SPEC, {}, "names a charge", {"value_meaning": "caption:Plus fuel=count"}, 1900)
+
+
+def test_product_of_the_rate_is_no_charge():
+    text = "lane,Miles,RPM,Amount\nCHI-ATL,760,2.50,1900\nMEM-IND,400,2.25,900\n"
+    assert read_costs(text, FUEL_SPEC, cost_column="RPM") == {"CHI-ATL": 1900, "MEM-IND": 900}
 
 
 @pytest.mark.parametrize(
@@ -111,11 +150,84 @@ def test_invoice_date_does_not_vouch_for_an_old_load():
 
 
 @pytest.mark.parametrize(
-    ("outside", "inside"), [("Dec-26", "Jan-27"), ("December", "January"), ("202612", "202701")]
+    ("name", "outside", "inside"),
+    [
+        ("Month", "Dec-26", "Jan-27"),
+        ("Month", "December", "January"),
+        ("Month", "202612", "202701"),
+        ("Month", "12", "1"),
+        ("Monat", "Dezember 2026", "Januar 2027"),
+        ("Jahr", "2026", "2027"),
+        ("Week", "W50", "W02"),
+        ("Quarter", "Q4", "Q1"),
+        ("Ran", "12/14", "1/16"),
+        ("Ran", "14-Dec", "16-Jan"),
+        ("Ran", "14DEC2026", "16JAN2027"),
+        ("ts", "1797235200", "1800086400"),
+        ("Span", "12/14/2026 - 12/20/2026", "1/11/2027 - 1/17/2027"),
+    ],
 )
-def test_month_column_selects_the_period(outside, inside):
-    text = f"Month,lane,cost\n{outside},CHI-ATL,1300\n{inside},CHI-ATL,1900\n"
-    check_answer(text, SPEC, MEAN, "outside period", {"filter_column": "Month", "filter_value": inside}, 1900)
+def test_partial_date_selects_the_period(name, outside, inside):
+    text = f"{name},lane,cost\n{outside},CHI-ATL,1300\n{inside},CHI-ATL,1900\n"
+    check_answer(text, SPEC, MEAN, "outside period", {"filter_column": name, "filter_value": inside}, 1900)
+
+
+@pytest.mark.parametrize(
+    ("header", "first", "second"),
+    [
+        ("Ordered,Ran", "2027-01-28,2027-02-20", "2027-01-10,2027-01-12"),
+        ("Invoiced,Ran", "2027-01-03,2026-12-22", "2027-01-14,2027-01-12"),
+    ],
+)
+def test_only_the_pickup_date_vouches_for_other_dates(header, first, second):
+    text = f"{header},lane,cost\n{first},CHI-ATL,1300\n{second},CHI-ATL,1900\n"
+    check_answer(text, SPEC, MEAN, "column 'ran'", {"date_column": "Ran"}, 1900)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("City", "Decatur"), ("Notes", "Margin"), ("Transit days", "3-5"), ("Stop", "2/3"), ("Weekday", "7")],
+)
+def test_text_that_resembles_a_date_is_none(name, value):
+    assert read_costs(f"lane,{name},cost\nCHI-ATL,{value},1900\n", SPEC) == {"CHI-ATL": 1900}
+
+
+@pytest.mark.parametrize("title", ["Loads of December 2026", "From 12/01/2026 to 01/31/2027"])
+def test_title_of_another_period_needs_an_answer(title):
+    answer = {"value_meaning": f"caption:{title}=count"}
+    check_answer(f"{title},,\n{LOAD_ROWS}", SPEC, MEAN, "outside period", answer, 1900)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"date_column": "Ran", "date_to": "2027-03-31"},
+        {"value_meaning": "Ran:*=count"},
+        {"value_meaning": "Ran:2027-03-20=count"},
+        {"filter_column": "Ran", "filter_value": "2027-03-20"},
+    ],
+)
+def test_no_option_admits_a_row_below_the_minimum_age(options, monkeypatch):
+    data = b"Ran,lane,cost\n2027-01-06,CHI-ATL,1800\n2027-03-20,CHI-ATL,2000\n"
+    parsed = parse_file(data, SPEC, ReadOptions(**MEAN, **options))
+    monkeypatch.setattr("time.time", datetime(2027, 4, 20, tzinfo=UTC).timestamp)
+    with pytest.raises(ConflictError, match="min_data_age_days to 31"):
+        parsed.check_age(SPEC.period, 31)
+    parsed.check_age(SPEC.period, 30)
+
+
+@pytest.mark.parametrize(
+    ("header", "values", "options"),
+    [
+        ("Shipped,Due", "2027-01-06,2070-01-01", {}),
+        ("Ran,Due", "2027-01-06,2070-01-01", {"date_column": "Ran"}),
+        ("Expires", "2070-01-01", {"date_column": "Expires", "date_to": "9999-12-31"}),
+    ],
+)
+def test_future_deadline_is_no_recent_row(header, values, options):
+    data = f"{header},lane,cost\n{values},CHI-ATL,1900\n".encode()
+    latest_load = parse_file(data, SPEC, ReadOptions(**options)).latest_load
+    assert latest_load is None or latest_load[0] == date(2027, 1, 6)
 
 
 @pytest.mark.parametrize("period", ["2027-01", "Jan 2027", "Q4 2026"])
@@ -138,6 +250,7 @@ def test_date_of_the_export_does_not_vouch_for_its_loads():
         ("Shipped,Due", "2027-01-05,2027-03-06", "2027-01-30,2027-03-31"),
         ("Shipped,Delivered", "2027-01-30,2027-02-02", "2027-01-20,2027-01-22"),
         ("Shipped,Ordered", "2027-01-02,2026-12-28", "2027-01-20,2027-01-15"),
+        ("Ordered,Pickup", "2026-11-28,2027-01-02", "2027-01-15,2027-01-20"),
         ("Shipped,Paid", "01/05/2027,1900-01-01", "01/02/2027,"),
     ],
 )
@@ -211,8 +324,9 @@ def test_percentage_applies_to_the_charge_after_its_minimum():
     assert read_costs(text, SPEC, **options) == {"CHI-ATL": 780, "MEM-IND": 2100}
 
 
-def test_minimum_in_a_footer_is_an_error_if_it_raises_a_cost():
-    text = "lane,Miles,RPM\nCHI-ATL,180,2.50\nMinimum charge $650,,\n"
+@pytest.mark.parametrize("footer", ["Minimum charge $650", "All loads at least $650", "MC: 650.00"])
+def test_minimum_in_a_footer_is_an_error_if_it_raises_a_cost(footer):
+    text = f"lane,Miles,RPM\nCHI-ATL,180,2.50\n{footer},,\n"
     with pytest.raises(InvalidInputError, match="may state a minimum"):
         read_costs(text, SPEC, cost_column="RPM")
     assert read_costs(text.replace("180", "700"), SPEC, cost_column="RPM") == {"CHI-ATL": 1750}
@@ -234,6 +348,17 @@ def test_total_beside_its_mean_is_not_one_load(name):
     check_answer(text, SPEC, {"cost_column": "Umsatz"}, "total of several", {"cost_column": name}, 1900.33)
 
 
+def test_total_beside_a_count_is_not_one_load():
+    text, answer = "lane,Anzahl,Umsatz\nCHI-ATL,3,5700\n", {"value_meaning": "Umsatz=total of Anzahl"}
+    check_answer(text, SPEC, {"cost_column": "Umsatz"}, "total of several", answer, 1900)
+
+
+@pytest.mark.parametrize(("name", "value"), [("Linehaul", 1900), ("RPM", 2.5), ("Rate", 1900)])
+def test_rate_beside_a_volume_is_one_load(name, value):
+    text = f"lane,miles,{name},volume\nCHI-ATL,760,{value},4\n"
+    assert read_costs(text, SPEC, cost_column=name) == {"CHI-ATL": 1900}
+
+
 def test_total_that_grows_with_the_loads_is_not_one_load():
     text = "lane,Loads,Umsatz\nCHI-ATL,3,5700\nMEM-IND,1,900\nMEM-IND,2,1900\n"
     answer = {"value_meaning": "Umsatz=total of Loads"}
@@ -250,6 +375,13 @@ def test_total_that_grows_with_the_loads_is_not_one_load():
         "Page 1 of 4,,",
         "... 348 more rows,,",
         "Results are limited to the first 2 rows,,",
+        "Some loads were dropped,,",
+        "Ergebnis gekürzt,,",
+        "Count: 320,,",
+        "Grand Total (320),,",
+        "Report truncated,,",
+        "Total,,3800\nSome data may have been omitted.,,",
+        "Total loads: 320,,",
     ],
 )
 def test_export_that_lacks_rows_is_rejected(footer):
@@ -269,8 +401,8 @@ def test_title_that_states_a_share_of_the_rows_is_rejected():
         "Average,,1900",
         "Page 4 of 4,,",
         "2 of 2 rows,,",
-        "Period: January 1 to 31,,",
-        "For internal use only,,",
+        "2 rows,,",
+        "Printed 2027-02-03 by dispatch,,",
     ],
 )
 def test_footer_of_a_complete_export_is_a_note(footer):
@@ -345,11 +477,9 @@ def test_word_among_times_is_a_placeholder_unless_it_cancels_the_load():
     check_answer(text.replace("TBD", "CXL"), SPEC, MEAN, "'CXL'", {"value_meaning": "eta:CXL=skip"}, 1850)
 
 
-def test_boolean_columns_describe_loads_unless_they_mark_exceptions():
-    text = "lane,cost,tendered,sandbox\n" + "CHI-ATL,1800,True,False\nCHI-ATL,2000,False,False\n" * 2
-    assert read_costs(text.replace("2000,False,False", "2000,False,True"), SPEC, **MEAN) == {"CHI-ATL": 1900}
+def test_unknown_boolean_columns_need_an_answer_or_the_confirmation():
+    text = "lane,cost,tendered,sandbox\nCHI-ATL,1900,True,False\nCHI-ATL,2600,False,True\n"
     answer = {"value_meaning": ("sandbox:True=skip", "sandbox:False=count")}
-    with pytest.raises(InvalidInputError, match="column 'sandbox'"):
-        read_costs(text + "CHI-ATL,2600,True,True\n", SPEC, **MEAN)
-    answer["value_meaning"] += ("tendered:*=count",)
-    assert read_costs(text + "CHI-ATL,2600,True,True\n", SPEC, **MEAN, **answer) == {"CHI-ATL": 1900}
+    check_answer(text, SPEC, MEAN, "column 'sandbox'", answer, 1900)
+    code = compute_layout_code(["lane", "cost", "tendered", "sandbox"])
+    check_answer(text, SPEC, MEAN, f"confirm_layout to {code}", {"confirm_layout": code}, 2250)

@@ -83,7 +83,7 @@ def test_second_table_with_origins_and_destinations_is_an_error():
 @pytest.mark.parametrize(
     "text",
     [
-        "lane,cost,previous lane,weight,total,fuel cost\nSEA-PDX,700,DEN-SLC,40000,810,110\n",
+        "lane,cost,previous lane,weight,total,driver cost\nSEA-PDX,700,DEN-SLC,40000,810,110\n",
         "lane,cost,return lane,return miles\nSEA-PDX,700,DEN-SLC,520\n",
         "lane,cost,,route,rate\nSEA-PDX,700,,SEA-PDX,650\n",
         "lane,cost,,route,miles\nSEA-PDX,700,,DEN-SLC,520\n",

@@ -36,7 +36,7 @@ def test_explicit_default_overrides_and_replaces_the_saved_value():
         read_lanes(text, spec, saved, duplicates="error")
     assert save_options(text.replace("SEA-PDX,B", "DEN-SLC,B"), spec, saved, duplicates="error").options == {}
     text = "Lane,Linehaul,Cost\nSEA-PDX,600,750\n"
-    saved = save_options(text, spec, cost_column="Linehaul")
+    saved = save_options(text, spec, cost_column="Linehaul", value_meaning="Cost:*=count")
     assert read_lanes(text, spec, saved, cost_column="cost") == [(750, None)]
 
 
@@ -103,7 +103,7 @@ def test_saved_row_counts_do_not_replace_the_volumes_of_another_file():
 @pytest.mark.parametrize(
     ("header", "renamed_header", "cell", "options"),
     [
-        ("Fuel", "Fuel Surcharge", "300", {"cost_column": ("Cost", "Fuel")}),
+        ("Fuel", "Diesel", "300", {"cost_column": ("Cost", "Fuel")}),
         ("Equipment", "Trailer", "Van", {"filter_column": "Equipment", "filter_value": "Van"}),
         ("Date", "Ship Date", "2027-03-04", {"date_column": "Date"}),
         ("Miles", "Length", "2", {"distance_column": "Miles"}),

@@ -147,7 +147,7 @@ CASES = {
         "Load,Lane,Amount|1001,A-B,1800|1002,A-B,2600|Load 1002 was cancelled",
         LOADS,
         "'Load 1002 was cancelled'",
-        declare("Load:1002=skip", "heading:Load 1002 was cancelled=count"),
+        declare("Load:1002=skip", "heading:Load 1002 was cancelled=count", "footer:Load was cancelled=count"),
         [1800],
     ),
     "credit column with a reversal": Case(
@@ -504,7 +504,7 @@ GROUP_ROWS = [
         (
             "Excludes cancelled loads|Load,Lane,Weight,Stops,Detention,Amount|1001,A-B,41000,1,,1800|"
             "1002,A-B,38000,2,75,2000|1003,C-D,900,1,,2400",
-            LOADS,
+            LOADS | declare("Detention:*=count"),
         ),
         ("Lane,Gross,Discount,Cost|A-B,2000,100,1900|C-D,2400,0,2400", {}),
         ("Lane,Linehaul,Fuel,Total|A-B,1872,28,1900|C-D,2370,30,2400", ADDED),

@@ -244,7 +244,12 @@ def test_each_cost_column_is_interpreted_under_its_own_ranges(cluster, member):
     data = b"lane,Tolls,Linehaul\nA,25.0,2400\nA,90.0,2300\n"
     for column, minimum, maximum, expected in (("Linehaul", 400, 6000, 2350), ("Tolls", 0, 500, 57.5)):
         session_id = announce_session(cluster, column, "2027-01", minimum, maximum)
-        member.submit_file(session_id, data, ReadOptions(cost_column=column, duplicates="mean"))
+        options = ReadOptions(
+            cost_column=column,
+            duplicates="mean",
+            value_meaning="Tolls:*=count" if column == "Linehaul" else (),
+        )
+        member.submit_file(session_id, data, options)
         assert wait_for_input(member, session_id) == [(expected, None)]
     for minimum in (20, 30):  # A changed minimum cannot query the rows.
         with pytest.raises(InvalidInputError, match="min of lane 'A'"):

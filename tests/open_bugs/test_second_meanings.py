@@ -46,14 +46,3 @@ def test_deduction_under_an_unknown_name_is_not_ignored(amount):
 @parametrize_trigger("share", "0.12", "0.125", "a market share has the same form")
 def test_fractional_deduction_under_an_unknown_name_is_not_ignored(share):
     assert read_first_cost(f"lane,cost,abzug\nSEA-PDX,2000.00,{share}\n") in (None, 2000 * (1 - float(share)))
-
-
-@parametrize_trigger("word", "omitted", "dropped", "only a preview asks about every footer")
-def test_export_whose_footer_admits_missing_rows_is_rejected(word):
-    assert read_first_cost(f"lane,cost\nSEA-PDX,1800\nSEA-PDX,2000\nSome loads were {word},\n") is None
-
-
-@parametrize_trigger("name", "void", "sandbox", "a database's descriptive columns have the same form")
-def test_load_that_one_of_several_boolean_columns_marks_does_not_count(name):
-    text = f"lane,cost,tendered,{name}\nSEA-PDX,1800,True,False\nSEA-PDX,2600,False,True\n"
-    assert read_first_cost(text) in (None, 1800)

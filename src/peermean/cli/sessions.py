@@ -398,8 +398,6 @@ def _print_report(report: ReadReport) -> None:
     lines = []
     if report.saved_options:
         lines.append(f"Used the topic's saved options: {msgspec.json.encode(report.saved_options).decode()}")
-    if report.uncounted_columns:
-        lines.append(f"Not counted: the charges in {', '.join(map(repr, report.uncounted_columns))}.")
     if report.filtered_row_count:
         lines.append(f"Left out {_format_count(report.filtered_row_count, 'row')} by filter or date.")
     if report.empty_row_count:

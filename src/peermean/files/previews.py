@@ -44,7 +44,6 @@ class ReadReport(msgspec.Struct, frozen=True, kw_only=True):
     submission. `limits` lists every value that counts as another than the one submitted. It cannot
     cover the bands of `lane_count_without_band` lanes, which have no history or no caps in the topic.
     `pass_count` is set only for a profit session. Each pass takes one session of the exposure budget.
-    `uncounted_columns` have known charges that are left out, in a session that does not define its costs.
     """
 
     row_count: int = 0
@@ -59,7 +58,6 @@ class ReadReport(msgspec.Struct, frozen=True, kw_only=True):
     saved_options: dict[str, Any] = {}
     limits: list[Limit] = []
     lane_count_without_band: int = 0
-    uncounted_columns: list[str] | msgspec.UnsetType = msgspec.UNSET
     pass_count: int | msgspec.UnsetType = msgspec.UNSET
 
 

@@ -61,16 +61,22 @@ class LightSession(NamedTuple):
 class ThreadParser(SavedOptionStore):
     """No other member waits for a light one, so it needs no worker process."""
 
+    def __init__(self, process: LightProcess) -> None:
+        super().__init__(process.store)
+        self._rosters = process.rosters
+
     async def parse_upload(
         self, data: bytes, spec: SessionSpec, options: ReadOptions, ranges: FloatArray | None
     ) -> ParsedFile:
         saved = self.read_saved_options(spec.topic)
-        return await asyncio.to_thread(parse_file, data, spec, options, saved, ranges)
+        parsed = await asyncio.to_thread(parse_file, data, spec, options, saved, ranges)
+        parsed.check_age(spec.period, self._rosters.latest.policy.session_policy.min_data_age_days)
+        return parsed
 
 
 class LightSessionQueries(MemberSessions):
     def __init__(self, process: LightProcess) -> None:
-        self.uploads = ThreadParser(process.store)
+        self.uploads = ThreadParser(process)
         self._process = process
         self._gateways = process.gateways
         self._rosters = process.rosters

@@ -1,6 +1,6 @@
 """The policy's least age of the data in a session."""
 
-from datetime import UTC, datetime, time, timedelta
+from datetime import UTC, date, datetime, time, timedelta
 
 from peermean.errors import ConflictError, InvalidInputError
 from peermean.statistics.periods import parse_period
@@ -40,4 +40,15 @@ def check_data_age(period: str, min_data_age_days: int, unix_seconds: float) -> 
         raise ConflictError(
             f"the roster's policy sets min_data_age_days to {min_data_age_days}, so costs of period "
             f"{period!r} can be submitted from {earliest:%Y-%m-%d %H:%M} UTC"
+        )
+
+
+def check_row_age(day: date, column: str, min_data_age_days: int, unix_seconds: float) -> None:
+    """Raise ConflictError if `day`, the date of a file's row in `column`, is too recent."""
+    age_days = (datetime.fromtimestamp(unix_seconds, UTC).date() - day).days - 1
+    if min_data_age_days and age_days < min_data_age_days:
+        raise ConflictError(
+            f"the roster's policy sets min_data_age_days to {min_data_age_days}, but column {column!r} has a "
+            "more recent date in a counted row; select older rows with date_column and date_to, or remove "
+            "the column if it does not tell when a load ran"
         )

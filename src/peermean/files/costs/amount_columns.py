@@ -10,8 +10,14 @@ from math import log
 from statistics import pvariance
 
 from peermean.files.costs.captions import describe_conversions, get_declared_sign, has_quantity_column
-from peermean.files.costs.charge_columns import ChargeColumns
-from peermean.files.costs.column_sample import MAX_FACTOR_COUNT, ColumnSample, Values, is_product
+from peermean.files.costs.charge_columns import ChargeColumns, names_unit_rate
+from peermean.files.costs.column_sample import (
+    MAX_FACTOR_COUNT,
+    ColumnSample,
+    Values,
+    count_multiples,
+    is_product,
+)
 from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.findings import Findings
 from peermean.files.costs.matrices import COST_WORD, OTHER_QUANTITY
@@ -28,6 +34,7 @@ from peermean.files.costs.vocabulary import (
     SCALE_WORD,
     TOTAL_COLUMN,
     classify_column,
+    classify_value,
 )
 from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
@@ -41,9 +48,7 @@ _Suspicion = tuple[str, list[Answer]]
 _MEASURE_COLUMN = re.compile(r"(?:.* )?(?:class|axles|kms|kilomet(?:er|re)s)")
 """These names end like a plural, but do not count loads."""
 _PER_LOAD_WORD = re.compile("per |/|rate|price|avg|average|mean")
-_SUM_COLUMN = re.compile(
-    rf"(?!.*(?:{_PER_LOAD_WORD.pattern})).*(?:\bsum|total|spend|gesamt|amount|paid|billed|revenue)"
-)
+_SUM_COLUMN = re.compile(r"\bsum|total|spend|gesamt|amount|paid|billed")
 _PERCENTAGE_COLUMN = re.compile(r"(?:\b(?:fuel|fsc|surcharge|tax|vat) ?)+")
 _FORMAT_UNIT = re.compile(
     rf"(?:/ ?|\bper )(?!{FLAT_UNIT})(?:100 ?)?(?:{QUANTITY_UNIT.pattern})"
@@ -181,20 +186,13 @@ class AmountColumnChecker:
             name = self._names[index]
             if index in (*self._cost_indexes, *self._volume_indexes) or names_charge(name):
                 continue
-            pairs = [(row[cost_index], row[index]) for row in rows if row[cost_index]]
+            means = {row[index] for row in rows if row[cost_index]}
             is_named = bool(_PER_LOAD_WORD.search(name)) and not OTHER_QUANTITY.search(name)
-            if (names_quantity(name) and not is_named) or not all(
-                mean > _MAX_PERCENTAGE for _, mean in pairs
-            ):
+            if (names_quantity(name) and not is_named) or min(means, default=0) <= _MAX_PERCENTAGE:
                 continue
-            counts = [round(cost / mean) for cost, mean in pairs]
-            are_multiples = all(
-                abs(cost - count * mean) <= count * (0.5 if mean.is_integer() else 0.005) + 0.005
-                for (cost, mean), count in zip(pairs, counts, strict=True)
-            )
+            counts = set(count_multiples(rows, cost_index, index))
             # Round numbers under an unknown name may be multiples of one amount by chance.
-            is_regular = is_named or (len(set(counts)) > 1 and len({mean for _, mean in pairs}) > 1)
-            if are_multiples and is_regular and max(counts, default=0) > 1:
+            if counts and (is_named or min(len(counts), len(means)) > 1):
                 return index
         return None
 
@@ -214,25 +212,32 @@ class AmountColumnChecker:
                 if is_product(loads, cost_index, index, other):
                     return index
             is_cubic_volume = name == "volume" and self._options.volume_source == "rows"
+            is_sum = self._may_be_sum(rows, cost_index, index, is_count)
             is_count = is_count or self._is_unknown_count(rows, index)
-            is_sum = _SUM_COLUMN.match(self._names[cost_index]) or self._grows_with(rows, cost_index, index)
-            if self._options.confirm_layout and name != "volume" and COUNT_COLUMN.fullmatch(name):
-                is_sum = is_sum or not _PER_LOAD_WORD.search(self._names[cost_index])
             is_named = is_count and not is_cubic_volume and is_sum
             if is_named and not any(is_product(multiples, other, index, cost_index) for other in others):
                 return index
         return None
 
+    def _may_be_sum(self, rows: list[Values], cost_index: int, count_index: int, is_count: bool) -> bool:
+        """Beside a known count, only the name of a rate or of a template's cost shows a single load."""
+        name, is_volume = self._names[cost_index], self._names[count_index] == "volume"
+        if _PER_LOAD_WORD.search(name) or names_unit_rate(name):
+            return False
+        if _SUM_COLUMN.search(name):
+            return True
+        is_cost = "cost" in name.split()
+        if is_volume and (is_cost or classify_value(name, "type")):
+            return False
+        is_unnamed = not is_cost or bool(self._options.confirm_layout)
+        return (is_count and is_unnamed) or self._grows_with(rows, cost_index, count_index)
+
     def _grows_with(self, rows: list[Values], cost_index: int, count_index: int) -> bool:
-        """Whether the costs vary less once they are divided by the counts, and are not named as rates."""
+        """Whether the costs vary less once they are divided by the counts."""
         pairs = [
             (row[cost_index], row[count_index]) for row in rows if min(row[cost_index], row[count_index]) > 0
         ]
-        if (
-            len(pairs) < _MIN_COMPARED_ROW_COUNT
-            or self._names[cost_index] == "cost"
-            or _PER_LOAD_WORD.search(self._names[cost_index])
-        ):
+        if len(pairs) < _MIN_COMPARED_ROW_COUNT:
             return False
         return pvariance([log(cost / count) for cost, count in pairs]) < pvariance(
             [log(cost) for cost, _ in pairs]

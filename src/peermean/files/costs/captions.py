@@ -8,8 +8,9 @@ import re
 from collections.abc import Sequence
 from itertools import islice
 
+from peermean.errors import InvalidInputError
 from peermean.files.costs.problems import create_meaning_answer, create_problem_error, list_conversion_answers
-from peermean.files.costs.vocabulary import FLAT_UNIT, MINIMUM_COLUMN, QUANTITY_PATTERNS, SCALE_WORD
+from peermean.files.costs.vocabulary import FLAT_UNIT, QUANTITY_PATTERNS, SCALE_WORD, classify_value
 from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import MAX_QUOTED_LENGTH, Grid, normalize_column_name
@@ -40,7 +41,8 @@ _LOAD_COUNT = re.compile(
 )
 """In a table with one row per lane, each cost may be that of so many loads. `Week 12 loads` is no count."""
 _PERCENTAGE = re.compile(r"(?<![0-9])(?<![0-9] )(?:%|\b(?:pct|per ?cent|percentage)\b)")
-_STATED_MINIMUM = re.compile(rf"{MINIMUM_COLUMN.pattern}\D{{0,30}}([0-9](?:[0-9.,]*[0-9])?)")
+_AMOUNT = re.compile(r"(?<![\w/#.,-])(?!20\d\d\b)[0-9]{1,4}(?:[.,][0-9]{2,3}){0,2}(?![\w/:-]|[.,][0-9])")
+"""A number that is no year, and no part of a date or an identifier."""
 _NEUTRAL_UNIT = re.compile(rf"(?:(?:per )?{FLAT_UNIT}|flat|in|net|q[1-4]|20\d\d|dollars?|\W)*")
 
 
@@ -68,11 +70,30 @@ def describe_conversions(column: str, sign: str = "") -> str:
     )
 
 
+def _find_charges(text: str) -> set[str]:
+    words = re.findall(r"\w+", text.lower())
+    return {word for word in words if classify_value(word, "type") == "surcharge"}
+
+
+def _create_caption_error(location: str, text: str, problem: str) -> InvalidInputError:
+    entry = f"{CAPTION_COLUMN}:{text[:MAX_QUOTED_LENGTH]}=count"
+    return create_problem_error(
+        f"{location}: {text[:MAX_QUOTED_LENGTH]!r} {problem}, or set value_meaning to {entry!r} if the costs "
+        "are complete",
+        [create_meaning_answer("The costs are complete without it", entry)],
+    )
+
+
 class CaptionChecker:
     """Raises InvalidInputError at the first caption that may change the amounts at `cost_indexes`."""
 
     def __init__(
-        self, table: Table, cost_indexes: Sequence[int], currency: str | None, options: ReadOptions
+        self,
+        table: Table,
+        cost_indexes: Sequence[int],
+        currency: str | None,
+        options: ReadOptions,
+        cost_includes: str | None = None,
     ) -> None:
         self._table = table
         self._meanings = meanings = ValueMeanings(options.value_meanings)
@@ -86,8 +107,12 @@ class CaptionChecker:
             if not meanings.find_meaning(name, name) or self._signs[name] == "subtract "
         }
         self._checks_units = options.unit_rates != "keep" and not options.distance_column
+        is_single_rate = len(cost_indexes) == 1 and not options.has_loads
+        self._unread_charges = _find_charges(cost_includes or "") if is_single_rate else set()
+        """The charges of the session's costs that a rate table may have only in a caption."""
         self._checks_load_counts = not options.has_loads
-        self._highest_minimum = 0.0, "", ""
+        self._amounts: list[tuple[float, str, str]] = []
+        """Each number in a caption, with its location and the caption."""
 
     def check_titles(self) -> None:
         self._check_text("the sheet's name", self._table.grid.title or "")
@@ -137,22 +162,26 @@ class CaptionChecker:
             self._check_text(location, " ".join(filter(None, texts))[:_MAX_LENGTH])
 
     def check_minimum(self, lowest_cost: float) -> None:
-        """`lowest_cost` is the lowest product of a rate and its quantity."""
-        amount, location, text = self._highest_minimum
-        if lowest_cost < amount and not self._is_dismissed(text):
-            entry = f"{CAPTION_COLUMN}:{text}=count"
-            raise create_problem_error(
-                f"{location}: {text!r} may state a minimum that raises a cost, which must be in a column; "
-                f"add one and set minimum_column, or set value_meaning to {entry!r} if it does not",
-                [create_meaning_answer("The text does not describe the costs", entry)],
-            )
+        """Any amount above `lowest_cost`, the lowest product of a rate and its quantity, may replace it."""
+        for amount, location, text in self._amounts:
+            if amount <= lowest_cost or self._is_dismissed(text):
+                continue
+            problem = "may state a minimum that raises a cost; add it as a column and set minimum_column"
+            raise _create_caption_error(location, text, problem)
 
     def _check_text(self, location: str, text: str) -> None:
         self._check_currency(location, text, find_stated_currencies(text))
         normalized = normalize_column_name(text)
-        if match := _STATED_MINIMUM.search(normalized):
-            amount = float(max(parse_possible_values(match[1]), default=0))
-            self._highest_minimum = max(self._highest_minimum, (amount, location, text[:MAX_QUOTED_LENGTH]))
+        if self._unread_charges & _find_charges(text) and not self._is_dismissed(text):
+            raise _create_caption_error(
+                location,
+                text,
+                "names a charge that the session's costs include, and that the cost column may lack; add it "
+                "as a further cost_column",
+            )
+        for number in _AMOUNT.findall(text) if len(self._amounts) < SAMPLE_ROW_COUNT else ():
+            amount = float(max(parse_possible_values(number), default=0))
+            self._amounts.append((amount, location, text[:MAX_QUOTED_LENGTH]))
         if self._states_unit(text) or (self._checks_load_counts and _LOAD_COUNT.search(normalized)):
             self._reject_unit(location, text, self._cost_indexes[:1])
         if _PERCENTAGE.search(normalized):

@@ -58,6 +58,17 @@ def is_product(rows: list[Values], product: int, first: int, second: int, tolera
     return 2 * sum(matches) > len(rows)
 
 
+def count_multiples(rows: list[Values], total: int, mean: int) -> list[int]:
+    """Return the quotient of the columns `total` and `mean` in each row, if all are whole numbers."""
+    pairs = [(row[total], row[mean]) for row in rows if row[total]]
+    counts = [round(amount / value) if value else 0 for amount, value in pairs]
+    are_whole = all(
+        abs(amount - count * value) <= count * (0.5 if value.is_integer() else 0.005) + 0.005
+        for (amount, value), count in zip(pairs, counts, strict=True)
+    )
+    return counts if are_whole and max(counts, default=0) > 1 else []
+
+
 def parse_value(cell: Cell) -> float:
     """Return 0 for a cell without a number. Of two readings, that with a thousands separator applies."""
     return float(max(parse_possible_values(cell), key=abs, default=0))

@@ -30,6 +30,8 @@ class RowFilter:
         self._unmatched = set(self._filters)
         self.seen_values: set[str] = set()
         self.date_counts: Counter[date] = Counter()
+        self.last_date: date | None = None
+        """The latest date within the range."""
         self.date_index = date_index = indexes[options.date_column] if options.date_column else None
         self._date_range = _select_date_range(options, period)
         date_cells = (
@@ -68,6 +70,8 @@ class RowFilter:
             return True
         row_date = self._date_parser.parse_cell(cells[self.date_index])
         is_match = self._date_range[0] <= row_date <= self._date_range[1]
+        if is_match:
+            self.last_date = max(row_date, self.last_date or row_date)
         if is_match or (has_cost and row_date.year in LOAD_YEARS):
             self.date_counts[row_date] += 1
         return is_match

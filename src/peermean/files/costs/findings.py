@@ -7,8 +7,6 @@ from datetime import date
 from decimal import Decimal
 from typing import Any, NamedTuple
 
-import msgspec
-
 from peermean.errors import InvalidInputError
 from peermean.files.costs.problems import Answer, Problem, ProblemError
 from peermean.files.previews import MAX_LISTED_ROWS, Outlier, ReadReport, SkippedRow
@@ -37,7 +35,6 @@ class Findings:
     def __init__(self, unconfirmed_code: str | None = None) -> None:
         self._unconfirmed_code = unconfirmed_code
         self.dismissed_doubts: list[Problem] = []
-        self.uncounted_columns: list[str] = []
         self.filtered_rows: list[SkippedRow] = []
         self.selected_rows: list[Row] = []
         """The first rows of the first table that match the filters."""
@@ -45,6 +42,8 @@ class Findings:
         """By catalog index (None if empty) and load number."""
         self.counts: Counter[str] = Counter()
         self.date_counts: Counter[date] = Counter()
+        self.latest_load: tuple[date, str] | None = None
+        """The latest date of a counted row, and its column."""
         self.row_keys = array("I")
         self.sheet: str | None = None
         self.has_load_numbers = False
@@ -68,6 +67,9 @@ class Findings:
         else:
             hint = f"If no unread column affects costs, set confirm_layout to {self._unconfirmed_code}"
             self.add_error(f"{message}. {hint}", answers, column)
+
+    def add_load_date(self, day: date, column: str) -> None:
+        self.latest_load = max((day, column), self.latest_load or (day, column))
 
     def reject_records(
         self, records: Sequence[Record], lane: str, problem: str, answers: Sequence[Answer] = ()
@@ -111,7 +113,6 @@ class Findings:
         counts: dict[str, Any] = dict(self.counts)
         return ReadReport(
             **counts,
-            uncounted_columns=list(dict.fromkeys(self.uncounted_columns)) or msgspec.UNSET,
             skipped_rows=sorted(self._skipped_rows, key=lambda item: (item.sheet or "", item.row)),
             outliers=sorted(self._outliers, key=lambda item: (item.sheet or "", item.row)),
         )

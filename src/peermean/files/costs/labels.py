@@ -166,8 +166,6 @@ def find_possible_statuses(lanes: dict[int, list[Record]], has_loads: bool) -> I
         example_count += len(examples)
         varying_columns.update(column for (column, _), count in counts.items() if count < len(examples))
     varying_columns.update(column for (column, _), count in flag_counts.items() if count < example_count)
-    for column in _find_descriptive_flags(lanes, columns):
-        del columns[column]
     for column, items in columns.items():
         is_descriptive = DESCRIPTION_COLUMN.fullmatch(column) or any(
             label.kind == "neutral" for label, _ in items.values()
@@ -179,23 +177,6 @@ def find_possible_statuses(lanes: dict[int, list[Record]], has_loads: bool) -> I
                 is_word = label.role == "heading" or not any(map(str.isdigit, label.text))
                 if label.kind == "flag" or (label.kind is None and is_word):
                     yield label, record
-
-
-def _find_descriptive_flags(
-    lanes: dict[int, list[Record]], columns: dict[str, dict[str, tuple[Label, Record]]]
-) -> list[str]:
-    """Return the columns of `True` and `False` that classify loads, if there are several, as in a database.
-
-    Loads that do not count are exceptions, so a value on under a quarter of the rows still needs a meaning.
-    """
-    names = [name for name, items in columns.items() if set(map(str.lower, items)) == {"true", "false"}]
-    records = [record for records in lanes.values() for record in records] if len(names) > 1 else []
-    counts = Counter((label.column, label.text) for record in records for label in record.marks.labels)
-    return [
-        name
-        for name in names
-        if records and all(4 * counts[name, text] >= len(records) for text in columns[name])
-    ]
 
 
 def find_minor_labels(lanes: dict[int, list[Record]]) -> Iterator[tuple[Label, Record]]:

@@ -14,7 +14,6 @@ from peermean.files.costs.load_numbers import split_number
 from peermean.files.costs.loads import is_load_number
 from peermean.files.costs.problems import Answer, create_meaning_answer
 from peermean.files.costs.totals import find_total_label
-from peermean.files.costs.unread_amounts import reviews_charges
 from peermean.files.costs.vocabulary import VOID_COLUMN, VOID_WORD, classify_column, classify_value
 from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
@@ -27,10 +26,7 @@ _CAUSE_TEXTS = {HIDDEN: "which is hidden", OUTSIDE_DATES: "outside the date rang
 
 
 class RemovedRowCollector:
-    """Adds the rows that may be a part of a load to `findings.removed_rows`. A cancelled row is none.
-
-    To leave out a type of charge is a choice, which is questioned only if all charges are to be reviewed.
-    """
+    """Adds the rows that may be a part of a load to `findings.removed_rows`. A cancelled row is none."""
 
     def __init__(
         self,
@@ -48,7 +44,7 @@ class RemovedRowCollector:
             charges.load_index if has_numbers and is_enabled and not spec.needs_curves else None
         )
         self._adds_rows = options.load_amounts in ("add", "add-related")
-        self._reviews_charges = reviews_charges(spec, options)
+        self._meanings = ValueMeanings(options.value_meanings)
         self._reported_charges: set[str] = set()
         self._get_role = cache(lambda index: classify_column(self._table.names[index]))
         self._candidates = array("q")
@@ -63,9 +59,9 @@ class RemovedRowCollector:
         With `load_column`, a row without a number may continue the load `latest_load_id`.
         """
         if cause >= 0 and self._get_role(cause) in ("type", "possible_type"):
-            if self._reviews_charges:
-                self._check_charge(row_number, cause, texts[cause])
-            if not self._adds_rows or classify_value(normalize_column_name(texts[cause]), "type"):
+            self._check_charge(row_number, cause, texts[cause])
+            is_declared = self._meanings.find_meaning(self._table.get_name(cause), texts[cause])
+            if is_declared or classify_value(normalize_column_name(texts[cause]), "type"):
                 return
         is_repeated = self._options.load_amounts == "repeated" and cause != OUTSIDE_DATES
         if self._load_index is not None and not is_repeated:
@@ -130,7 +126,7 @@ class RemovedRowCollector:
         if text in self._reported_charges or len(self._reported_charges) > CACHE_SIZE:
             return
         self._reported_charges.add(text)
-        is_declared = ValueMeanings(self._options.value_meanings).find_meaning(name, text)
+        is_declared = self._meanings.find_meaning(name, text)
         if classify_value(normalize_column_name(text), "type") == "surcharge" and not is_declared:
             entry = f"{name}:{text}=skip"
             self._findings.add_error(

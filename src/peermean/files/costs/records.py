@@ -24,7 +24,8 @@ from peermean.files.costs.load_numbers import LineNumberChecker, NumberSeriesChe
 from peermean.files.costs.load_versions import find_replaced_rows
 from peermean.files.costs.partial_loads import HIDDEN, OUTSIDE_DATES, RemovedRowCollector
 from peermean.files.costs.side_tables import SideTableChecker
-from peermean.files.costs.validity import ValidityChecker
+from peermean.files.costs.validity import ValidityChecker, names_expiry
+from peermean.files.costs.vocabulary import REPORT_LINE
 from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import (
@@ -48,8 +49,7 @@ from peermean.statistics.spec import SessionSpec
 
 _NONZERO_DIGIT = re.compile("[1-9]")
 _PAYMENT = re.compile(r"payment(?: received| sent)?|remittance|zahlung", re.I)
-_REPORT_LINE = re.compile(r"(?:source|report|created|generated|printed|exported|page)(?::| [^-]*$)", re.I)
-_NOTE = re.compile(rf".*:$|notes?(?::| [^-]*$)|{_REPORT_LINE.pattern}", re.I)
+_NOTE = re.compile(rf".*:$|notes?(?::| [^-]*$)|{REPORT_LINE.pattern}", re.I)
 
 
 class RecordReader:
@@ -93,11 +93,11 @@ class RecordReader:
         meanings, number_index = ValueMeanings(options.value_meanings), self._charges.number_index
         self.series = NumberSeriesChecker(source, number_index, options, meanings)
         self._currencies = CurrencyColumns(table, source.cost_indexes, meanings)
-        self.captions = CaptionChecker(table, source.cost_indexes, spec.currency, options)
+        self.captions = CaptionChecker(table, source.cost_indexes, spec.currency, options, spec.cost_includes)
         self._headings = Headings(source, options, meanings, spec.period)
         self._amounts = AmountColumnChecker(source, spec, options, meanings, self._charges)
         self._validity = ValidityChecker(table, options, meanings, spec.period)
-        self._dates = LoadDateChecker(table, self._charges.load_index, options, meanings, spec.period)
+        self._dates = LoadDateChecker(source, self._charges.load_index, options, meanings, spec.period)
         self.removed_rows = RemovedRowCollector(source, self._charges, spec, options, findings)
         self._replaced_rows = find_replaced_rows(source, options)
         self._footers = footers
@@ -142,6 +142,8 @@ class RecordReader:
             self.series.report_suspects(self._records, self._findings)
             self._validity.report_suspects(self._findings)
             self._dates.report_suspects(self._findings)
+        if self.filter.last_date and not names_expiry(self._table, cast(int, self.filter.date_index)):
+            self._findings.add_load_date(self.filter.last_date, cast(str, self._options.date_column))
         self._side_tables.report_suspects(self._records)
         self._alignment.report_suspects()
         self._line_numbers.report_suspects(self._findings)
@@ -263,11 +265,10 @@ class RecordReader:
         self.captions.check_row(row_number, texts, not self.named_lanes and not is_total)
         if is_total:
             self._headings.add_total_row(texts)
-            self._footers.add_total(self._source, row_number, texts[self._cost_indexes[0]])
+            self._footers.add_total(self._source, row_number, texts)
             return
-        is_report_line = bool(_REPORT_LINE.match(next(filter(None, texts))))
-        self._footers.add_note(row_number, texts, is_report_line)
-        if not is_report_line:
+        self._footers.add_note(row_number, texts)
+        if not REPORT_LINE.match(next(filter(None, texts))):
             self._headings.add_heading(texts)
             self.series.add_remark(row_number, next(filter(None, texts)))
 

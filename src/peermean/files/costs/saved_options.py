@@ -16,6 +16,7 @@ import numpy as np
 
 from peermean.errors import InvalidInputError
 from peermean.files.costs.cost_tables import CostFile
+from peermean.files.costs.vocabulary import CALENDAR_COLUMN
 from peermean.files.layouts import is_template
 from peermean.files.meanings import merge_entries
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions, parse_read_options
@@ -49,7 +50,6 @@ _DEPENDENT_OPTIONS = {
     "load_column": ("load_amounts", "version_column"),
 }
 """The saved options that are cleared together with each key."""
-_CALENDAR_COLUMN = re.compile(r"date|day|week|month|quarter|year|period|\b(?:qtr|wk|yr|fy|mo)\b")
 _PERIOD_NAME = re.compile(
     r"(?<![a-z])(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sept?(?:ember)?"
     r"|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?|(?:[qhwp]|wk|week|month|period|fy) ?[0-9]+)(?![a-z])"
@@ -188,7 +188,7 @@ class SavedOptions(msgspec.Struct, frozen=True):
                     f"set cost_column and the other options again for period {period!r}"
                 )
         for column, value in options.filters:
-            if _CALENDAR_COLUMN.search(normalize_column_name(column)) or self._is_numbered(value, period, []):
+            if CALENDAR_COLUMN.search(normalize_column_name(column)) or self._is_numbered(value, period, []):
                 raise OutdatedOptionsError(
                     f"the submission for period {self.period!r} selected {value!r} in column {column!r}; "
                     f"set all filters again for period {period!r}"

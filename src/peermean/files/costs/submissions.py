@@ -3,6 +3,7 @@
 Every error names the row, the lane and the value, and all errors of a file are reported together.
 """
 
+import time
 from codecs import BOM_UTF8
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
@@ -37,6 +38,8 @@ from peermean.files.previews import ReadReport, SubmissionPreview, SubmittedLane
 from peermean.files.readers.cells import Record, describe_rows
 from peermean.files.readers.grids import TableNotFoundError, list_sheet_titles
 from peermean.files.readers.numbers import NumberParser
+from peermean.statistics.data_age import check_row_age
+from peermean.statistics.periods import parse_period
 from peermean.statistics.spec import FloatArray, SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, validate_submission
 
@@ -56,6 +59,14 @@ class ParsedFile:
     row_keys: Sequence[int] = ()
     """For each selected cost, in file order, a checksum of its lane and date. The fast path omits them."""
     selection: Selection | None = None
+    latest_load: tuple[date, str] | None = None
+    """The latest date of a counted row, and its column. Options can select rows after the period."""
+
+    def check_age(self, period: str, min_data_age_days: int) -> None:
+        """Raise ConflictError if a row after `period` is too recent. `check_data_age` covers the others."""
+        dates = parse_period(period)
+        if self.latest_load and dates and self.latest_load[0] > dates[1]:
+            check_row_age(*self.latest_load, min_data_age_days, time.time())
 
 
 def parse_plain_file(
@@ -154,6 +165,7 @@ def read_cost_file(
         has_footer,
         findings.row_keys,
         selection,
+        findings.latest_load,
     )
 
 

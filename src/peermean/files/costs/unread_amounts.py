@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from statistics import median
 
 from peermean.files.costs.charge_columns import is_unit_rate
-from peermean.files.costs.column_sample import ColumnSample, is_product, parse_value
+from peermean.files.costs.column_sample import ColumnSample, count_multiples, is_product, parse_value
 from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.findings import Findings
 from peermean.files.costs.load_numbers import INVOICE_COLUMN, LOAD_COLUMN
@@ -17,7 +17,7 @@ from peermean.files.costs.vocabulary import (
     COUNT_COLUMN,
     DEDUCTION_WORD,
     DESCRIPTIVE_FLAG_COLUMN,
-    MINIMUM_COLUMN,
+    PERCENTAGE_WORD,
     QUANTITY_UNIT,
     TOTAL_COLUMN,
     classify_column,
@@ -43,7 +43,8 @@ _CREDIT_COLUMN = re.compile(
     rf"(?:.*(?:{DEDUCTION_WORD.pattern}|credited|adjust|revers|writ+en?.?off)|cr\b)"
 )
 _IDENTIFIER_COLUMN = re.compile(r"#|\b(?:id|n[or]|num|number|ref|row|pos|rank|length|deadhead)\b")
-_MEASURE_COLUMN = re.compile(r"\b(?:min|max|fees?|margin|revenue|profit|balance)\b")
+_EARNINGS_COLUMN = re.compile(r"\b(?:margin|revenue|profit|balance)\b")
+_MEASURE_COLUMN = re.compile(rf"\b(?:min|max|fees?)\b|{_EARNINGS_COLUMN.pattern}")
 _DIGITS = re.compile("[0-9]+")
 _CENTS = re.compile(r"[.,][0-9]{2}$")
 _RATIO = re.compile(r"0[.,][0-9]{3,}$")
@@ -52,11 +53,6 @@ _MIN_CHARGE_SHARE = 0.01
 """Smaller numbers under an unknown name, relative to the cost, are counts or ratios."""
 _MAX_PRICE_RATIO = 4
 _MIN_RANGE_TO_RATE_RATIO = 100
-
-
-def reviews_charges(spec: SessionSpec, options: ReadOptions) -> bool:
-    """Whether each charge in a file must be counted or dismissed. Otherwise any `cost_column` is valid."""
-    return bool(spec.cost_includes or options.confirm_layout)
 
 
 def names_identifier(name: str) -> bool:
@@ -104,7 +100,15 @@ class UnreadAmountChecker:
         self._table, self._cost_indexes = source.table, source.cost_indexes
         self._sample, self._names = sample, sample.names
         self._options, self._meanings, self._cost_includes = options, meanings, spec.cost_includes
-        self._reviews_charges = reviews_charges(spec, options)
+        cost_names = [self._names[index] for index in source.cost_indexes]
+        self._is_reviewed = is_reviewed = bool(spec.cost_includes or options.confirm_layout)
+        self._checks_unknown_names = is_reviewed or cost_names != ["cost"]
+        """Otherwise only a known charge casts doubt on a column that its owner has named `cost`."""
+        self._checks_prices = is_reviewed or [classify_value(name, "type") for name in cost_names] == [
+            "main_charge"
+        ]
+        """Otherwise `cost_column` selects one of several amounts of similar size."""
+        self._divides_totals = any(meaning.is_total for meaning in meanings.by_key.values())
         factor_indexes = {
             index
             for meaning in meanings.by_key.values()
@@ -138,16 +142,20 @@ class UnreadAmountChecker:
             index: {}
             for index in names
             if index in self._code_indexes
-            or (index in self._amount_indexes and (self._reviews_charges or names_charge(names[index])))
+            or (index in self._amount_indexes and (self._checks_unknown_names or names_charge(names[index])))
         }
         """By unread column, the first row with each text, and with or without a cost."""
-        self._minimum_indexes = [
-            index for index, name in names.items() if MINIMUM_COLUMN.search(name) and name not in range_names
+        self._distance_indexes = [
+            index
+            for index, name in names.items()
+            if OTHER_QUANTITY.search(name) and index not in self._amount_indexes
         ]
         self._exceeding_rows: dict[int, int] = {}
         """By column, the first row whose number may be a minimum above its cost."""
         self._exceeded_indexes: set[int] = set()
-        self._rate_count = 0
+        self._record_count = 0
+        self._equal_indexes = set(self._examples)
+        """The columns that have the computed cost in each sampled row."""
         self.lowest_computed_cost = math.inf
 
     def add_row(self, row_number: int, texts: Sequence[str], has_cost: bool) -> None:
@@ -165,25 +173,24 @@ class UnreadAmountChecker:
             )
         )
         is_computed = (is_rate or record.is_converted) and self._options.unit_rates != "keep"
-        if (
-            not (is_computed or (self._minimum_indexes and self._reviews_charges))
-            or self._options.minimum_column
-        ):
-            return
         distance = float(record.distance or 1) if is_rate and is_computed else 1
+        self._record_count += 1
+        if self._record_count <= SAMPLE_ROW_COUNT:
+            total = float(record.cost) * distance
+            self._equal_indexes = {
+                index for index in self._equal_indexes if abs(parse_value(cells[index]) - total) <= 1
+            }
+        if not is_computed or self._divides_totals or self._options.minimum_column:
+            return
         cost = float(record.cost_parts[0] if record.cost_parts else record.cost) * distance
-        if is_computed and cost > 0:
-            self._rate_count += 1
-            self.lowest_computed_cost = min(self.lowest_computed_cost, cost)
-        is_sampled = is_computed and self._rate_count <= SAMPLE_ROW_COUNT
-        for index in (*self._minimum_indexes, *(self._amount_indexes if is_sampled else ())):
-            value = parse_value(cells[index])
-            if index not in self._amount_indexes:
-                if OTHER_QUANTITY.search(self._names[index]) and is_rate and value > distance:
-                    self._exceeding_rows.setdefault(index, record.row_number)
-            elif 0 < 1.01 * cost < value <= lane.max or (index in self._minimum_indexes and 0 < cost < value):
+        if cost <= 0 or (self._record_count > SAMPLE_ROW_COUNT and cost >= self.lowest_computed_cost):
+            return
+        self.lowest_computed_cost = min(self.lowest_computed_cost, cost)
+        for index in (*self._amount_indexes, *(self._distance_indexes if is_rate else ())):
+            value, reference = parse_value(cells[index]), cost if index in self._amount_indexes else distance
+            if 1.01 * reference < value <= lane.max:
                 self._exceeding_rows.setdefault(index, record.row_number)
-            elif 0 < value < 0.99 * cost:
+            elif 0 < value < 0.99 * cost and index in self._amount_indexes:
                 self._exceeded_indexes.add(index)
 
     def report_suspects(self, findings: Findings, is_cost_certain: bool) -> None:
@@ -202,11 +209,8 @@ class UnreadAmountChecker:
             if not numbers:
                 continue
             is_credit = bool(_CREDIT_COLUMN.match(self._names[index]))
-            is_checked = not is_credit and (self._reviews_charges or names_charge(self._names[index]))
-            is_charge = is_checked and self._may_be_charge(index, numbers)
-            if is_charge and not self._reviews_charges:
-                findings.uncounted_columns.append(self._table.get_name(index))
-            if is_charge and self._reviews_charges:
+            is_checked = not is_credit and (self._checks_unknown_names or names_charge(self._names[index]))
+            if is_checked and self._may_be_charge(index, numbers):
                 if is_cost_certain:
                     self._report_charge(index, examples[next(iter(numbers))], findings)
             elif (is_credit or index in self._code_indexes) and (
@@ -216,12 +220,11 @@ class UnreadAmountChecker:
                 self._report_number(index, row_number, is_doubt, findings)
 
     def _may_be_minimum(self, index: int) -> bool:
-        """Under an unknown name, a minimum has few values, or is below some costs. A total is neither."""
-        if index not in self._exceeding_rows or index in self._minimum_indexes:
-            return index in self._exceeding_rows
+        """A minimum has few values, or is below some costs. A total is neither."""
+        if index not in self._exceeding_rows or names_charge(self._names[index]):
+            return False
         values = [row[index] for row in self._sample.rows]
-        has_few_values = 2 * len(set(values)) <= len(values)
-        return not names_charge(self._names[index]) and (has_few_values or index in self._exceeded_indexes)
+        return len(set(values)) <= max(1, len(values) / 2) or index in self._exceeded_indexes
 
     def _may_be_charge(self, index: int, numbers: dict[tuple[str, bool], float]) -> bool:
         """Whether the unread column `index` may belong in the cost, or in its place."""
@@ -229,6 +232,7 @@ class UnreadAmountChecker:
         texts = {text for text, _ in self._examples[index] if text and not is_placeholder(text)}
         if (
             index not in self._amount_indexes
+            or (index in self._equal_indexes and not names_charge(name))
             or not rows
             or texts <= {"0", "1"}
             or 2 * len(numbers) < len(texts)
@@ -239,25 +243,44 @@ class UnreadAmountChecker:
             rows, cost_index, []
         )
         size = median(map(abs, numbers.values())) / (median(abs(row[cost_index]) for row in rows) or 1)
-        if is_total and size < 1:
-            # A total lacks only a charge that another column adds to it.
-            return any(self._sample.is_sum(rows, other, [cost_index, index], 0) for other in others)
+        if is_total and size <= 1:
+            is_amount = names_charge(name) and size >= _MIN_CHARGE_SHARE and not PERCENTAGE_WORD.search(name)
+            return self._is_missing_from_total(index, is_amount)
         if self._sample.is_sum(rows, index, self._cost_indexes, 0):
             return False  # It adds nothing, or other columns that are reported themselves.
         if names_charge(name):
             return True
         if any(is_product(rows, cost, index, other, 0.01) for cost in self._cost_indexes for other in others):
             return False  # The cost divided by a quantity.
+        if size > 1 and count_multiples(rows, index, cost_index):
+            return False  # The total of the loads whose mean is the cost.
         if size < 0.5:
             is_count = not COST_WORD.search(name) and not any(map(has_currency, texts))
-            return size >= _MIN_CHARGE_SHARE or not is_count
+            if not self._is_reviewed and _EARNINGS_COLUMN.fullmatch(name):
+                return False
+            return not is_count or (
+                size >= _MIN_CHARGE_SHARE and max(map(abs, numbers.values())) > _MAX_CODE_COUNT
+            )
         cost_name = self._names[cost_index]
         if TOTAL_COLUMN.match(name) and not TOTAL_COLUMN.match(cost_name):
             return True
-        if _are_alternatives(name, cost_name):
+        if not self._checks_prices or _are_alternatives(name, cost_name):
             return False
         is_whole = size >= 1 and (is_total or cost_name == "cost")  # The other column is a price.
         return bool(COST_WORD.search(name)) or (size <= _MAX_PRICE_RATIO and not is_whole)
+
+    def _is_missing_from_total(self, index: int, is_known_charge: bool) -> bool:
+        """Whether another column adds `index` to the cost, or the cost's own terms omit a known charge."""
+        sample, rows, total = self._sample, self._sample.rows, self._cost_indexes[0]
+        others = [other for other in sample.list_numeric_indexes(rows) if other not in (index, total)]
+        if any(sample.is_sum(rows, other, [total, index], 0) for other in others):
+            return True
+        has_terms = sample.is_sum(rows, total, []) or any(
+            sample.is_sum(rows, total, [other], 0)
+            and classify_value(self._names[other], "type") == "main_charge"
+            for other in others
+        )
+        return is_known_charge and has_terms and not sample.is_sum(rows, total, [index])
 
     def _find_unexplained_row(self, index: int, numbers: dict[tuple[str, bool], float]) -> int | None:
         """Return a row whose number in the unread column `index` may be a credit or a code."""
@@ -333,15 +356,17 @@ class UnreadAmountChecker:
     def _report_charge(self, index: int, row_number: int, findings: Findings) -> None:
         name, rows, answers = self._table.get_name(index), self._sample.rows, self._list_answers(index)
         is_larger = all(row[index] >= row[self._cost_indexes[0]] for row in rows)
-        if index in self._minimum_indexes:
-            keys, remedy = ["minimum"], "set minimum_column to it"
-        elif is_larger and TOTAL_COLUMN.fullmatch(self._names[index]):
+        if is_larger and TOTAL_COLUMN.fullmatch(self._names[index]):
             keys, remedy = ["replace"], "make it the only cost_column"
         elif is_larger:
-            keys, remedy = ["replace", "add"], "name it as the only or as a further cost_column"
+            keys, remedy = ["replace", "add", "minimum"], "name it as the only or as a further cost_column"
+        elif names_charge(self._names[index]):
+            keys, remedy = ["add"], "name it as a further cost_column"
         else:
-            keys = ["add"] if names_charge(self._names[index]) else ["add", "subtract", "minimum"]
-            remedy = "name it as a further cost_column"
+            keys = ["add", "subtract", "minimum"]
+            remedy = (
+                "name it as a further cost_column if it is a charge, or as minimum_column if it is a minimum"
+            )
         definition = (
             f", and the session's costs include {self._cost_includes[:200]!r}" if self._cost_includes else ""
         )

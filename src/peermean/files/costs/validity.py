@@ -37,6 +37,12 @@ def parse_limit(text: str, is_end: bool) -> list[date]:
     return parse_possible_dates(text) or ([period[is_end]] if period else [])
 
 
+def names_expiry(table: Table, index: int) -> bool:
+    """Whether column `index` has the last day of a rate, which may be far in the future."""
+    match = VALIDITY_COLUMN.fullmatch(split_column_name(table, index))
+    return bool(match and match["end"])
+
+
 class ValidityChecker:
     """Checks the columns such as `Effective` and `Expires` that no option selects by or dismisses."""
 
@@ -47,7 +53,7 @@ class ValidityChecker:
             index: VALIDITY_COLUMN.fullmatch(split_column_name(table, index))
             for index in range(len(table.names) if self._period else 0)
         }
-        self._end_indexes = {index for index, match in matches.items() if match and match["end"]}
+        self._end_indexes = {index for index in matches if names_expiry(table, index)}
         self._rows: dict[int, dict[tuple[str, int], int]] = {
             index: {}
             for index, match in matches.items()

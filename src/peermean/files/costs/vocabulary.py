@@ -43,12 +43,13 @@ PIVOT_CAPTION = re.compile(
 )
 """A spreadsheet's name for the values of a pivot table. Their default is the sum over all loads."""
 PERCENTAGE_WORD = re.compile(r"%|\b(?:pct|percent|percentage)\b")
-MINIMUM_COLUMN = re.compile(r"\bmin(?:im|dest|\b)")
+CALENDAR_COLUMN = re.compile(r"date|day|week|month|quarter|year|period|\b(?:qtr|wk|yr|fy|mo)\b")
 COUNT_COLUMN = re.compile(
     rf"(?:.*[ #])?(?:loads|trips|shipments|moves)|volume|n|count\b.*|(?:{FLAT_UNIT}|order|invoice) count"
     r"|anzahl"
 )
 TOTAL_COLUMN = re.compile(r"(?:grand |invoice )?total(?: (?:cost|amount|charge|rate|due)s?)?|all[ -]?in.*")
+REPORT_LINE = re.compile(r"(?:source|report|created|generated|printed|exported|page)(?::| [^-]*$)", re.I)
 TRUE_VALUES = frozenset(("1", "x", "y", "yes", "true", "ja", "wahr", "oui", "sí", "si", "tak"))
 FALSE_VALUES = frozenset(("0", "0.0", "n", "no", "false", "nein", "nee", "falsch", "non", "nie"))
 VOID_COLUMN = re.compile(
@@ -63,6 +64,7 @@ LOAD_STATUS_COLUMN = re.compile("(?:(?:load|ord(?:er)?|shipment|trip) ?)?status"
 """Unlike the status of an invoice or a payment, every load has one."""
 DESCRIPTIVE_FLAG_COLUMN = re.compile(
     r"paid|invoiced|billed|settled|factor|quick ?pay|audit|print|export|sent|received|signed|track|insur"
+    r"|verif|contract"
     r"|tarp|lumper|detention|layover|toll|fuel|fsc|tax|accessorial|lift ?gate|resident|inside|permit|escort"
     r"|haz|reefer|refrig|over(?:size|weight|night|dim)|expedit|rush|urgent|high value|bonded|border|customs"
     r"|spot|dedicated|haul$|round ?trip|drop|live|touch|stop|pick|on ?time|delay|weekend|holiday|claim|damage"

@@ -16,7 +16,7 @@ from peermean.files.costs.loads import is_load_number
 from peermean.files.costs.matrices import COST_WORD
 from peermean.files.costs.unread_amounts import names_charge, names_quantity
 from peermean.files.costs.validity import VALIDITY_COLUMN
-from peermean.files.costs.vocabulary import COUNT_COLUMN, MINIMUM_COLUMN
+from peermean.files.costs.vocabulary import COUNT_COLUMN
 from peermean.files.layouts import OptionValues
 from peermean.files.readers.cells import normalize_column_name
 from peermean.files.readers.dates import parse_possible_dates
@@ -86,7 +86,6 @@ def list_cost_candidates(sample: TableSample, spec: SessionSpec, used_indexes: s
         if not names_quantity(name := names[index] or sample.get_name(index))
         and not names_unit_rate(name)
         and not names_charge(name)
-        and not MINIMUM_COLUMN.search(name)
         and lowest <= median(map(parse_value, sample.columns[index])) <= highest
     ]
     rates = [

@@ -82,7 +82,7 @@ class InputService(SessionQueries):
     def __init__(self, engines: EngineGroup, store: Store) -> None:
         super().__init__(engines, store)
         self.periods = PeriodLookup(engines, self._index, self.earlier_results)
-        self.uploads = UploadParser(store)
+        self.uploads = UploadParser(store, self.get_session_policy)
         self.standing_notices = NoticeStore(store)
         self.request_order = RequestOrder(store)
         self.manual_input_listeners: list[Callable[[str], None]] = []

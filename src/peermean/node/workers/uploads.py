@@ -30,6 +30,7 @@ from peermean.files.options import ReadOptions
 from peermean.files.readers.workbooks import is_workbook
 from peermean.files.review.preview import preview_layout, preview_layout_for_encoded_spec
 from peermean.files.worker import LIMIT_HINT, MAX_CPU_SECONDS, MAX_MEMORY_BYTES, WorkerRequest
+from peermean.membership.policy import SessionPolicy
 from peermean.statistics.spec import FloatArray, SessionSpec, encode_spec
 from peermean.storage.store import Store
 
@@ -51,15 +52,23 @@ class WorkerInterruptedError(UnavailableError):
 class UploadParser(SavedOptionStore):
     """It also keeps each topic's saved read options in `store`."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, get_policy: Callable[[], SessionPolicy]) -> None:
         super().__init__(store)
+        self._get_policy = get_policy
         self._thread_lock = asyncio.Lock()
         self._worker_lock = asyncio.Lock()
 
     async def parse_upload(
         self, data: bytes, spec: SessionSpec, options: ReadOptions, ranges: FloatArray | None
     ) -> ParsedFile:
-        """See `parse_file`."""
+        """See `parse_file` and `ParsedFile.check_age`."""
+        parsed = await self._run_parser(data, spec, options, ranges)
+        parsed.check_age(spec.period, self._get_policy().min_data_age_days)
+        return parsed
+
+    async def _run_parser(
+        self, data: bytes, spec: SessionSpec, options: ReadOptions, ranges: FloatArray | None
+    ) -> ParsedFile:
         arguments = options, self.read_saved_options(spec.topic), ranges
         if len(data) < MAX_INLINE_BYTES and (parsed := parse_plain_file(data, spec, *arguments)):
             return parsed
