@@ -48,14 +48,17 @@ The bold cells are its costs. It also takes about 25 ms of CPU per second of upl
 | | Last one, s | 10.2, 10.8, 11.7 | 11.9, 8.0, 8.7 |
 | 24 nodes, 20 new topics, 5 concurrent pairs | Median acknowledgement, s | 13, 23, 14, 16, 17 | 14, 21, 14, 11, 13 |
 | | Last one plus the close, s | 33, 40, 27, 27, 26 | 24, 37, 25, 20, 24 |
+| 48 nodes, likewise, 2 pairs after the last tuning | Median acknowledgement, s | 17, 20 | 15, 19 |
+| | Last one plus the close, s | 27, 31 | **34, 36** |
+| | Lane masks complete, s from the close | 2.7, 1.0 | −7.5, −8.3 |
 | 256 machines with BBR, 40 sessions | Median acknowledgement, s | 21.6 | 20.6, 20.7, 21.2 |
 | 16 nodes on loopback, 10 sessions, 3 pairs | CPU per node and session, ms | 166, 148, 157 | 176, 130, 141 |
 
-The 24 nodes awaited a core for 30 to 80% of the time. Three pairs of 48 nodes awaited one for 60 to 70%, and their median acknowledgement was 8 to 21% later with the scheduler.
-In two of them the summation's hedges multiplied its bytes on both sides, and the close took 107 s instead of 44 s, and 67 s instead of 59 s. All these pairs precede the last tuning.
+The nodes of those pairs awaited a core for 30 to 80% of the time. Three further pairs of 48 nodes awaited one for 60 to 70%, and their median acknowledgement was 8 to 21% later with the scheduler.
+In two of them the summation's hedges multiplied its bytes on both sides, and the close took 107 s instead of 44 s, and 67 s instead of 59 s. Those three and the pairs of 24 precede the last tuning.
 The 256 machines ran it before the fix for BBR below, and with other commits than the run without it.
 
-**So control frames are 20 times faster during an upload, but a burst gains little.** Its uplinks still idle for over half of the time. After its quorum, a dealer waits about as long again for the last holders, and only then sends its proofs.
+**So control frames are 20 times faster during an upload, but no run on node processes shows a reliable gain for a burst.** Its uplinks still idle for over half of the time. After its quorum, a dealer waits about as long again for the last holders, and only then sends its proofs.
 
 ## What failed
 
