@@ -93,6 +93,23 @@ def test_endless_backlog_delays_only_a_close_with_late_entries_and_by_one_call_a
     assert 0 < seconds - has_late_entries * INPUT_CALL_SECONDS < 2
 
 
+def test_one_entry_after_the_close_does_not_prolong_the_wait_during_an_outage():
+    """The live members are a read quorum, and no write quorum."""
+    simulation, live_members = Simulation(16, seed=1), range(11)
+    session, other = (FreightSession(simulation, number, submitters=()) for number in range(2))
+    simulation.run_for(2)
+    for member in range(11, 16):
+        simulation.crash(member)
+    simulation.run_for(INPUT_CALL_SECONDS)
+    for member in live_members:
+        submit_input(session, member)
+    simulation.run_for(BACKLOG_SECONDS + 2)
+    simulation.call_later(2, lambda: submit_input(other, 3))
+    session.close()
+    simulation.wait_until_final(session.id, live_members, INPUT_CALL_SECONDS + 2)
+    assert simulation.get_status(0, session.id) == "done"
+
+
 def test_backlogs_of_a_few_members_delay_no_close():
     simulation, members = Simulation(MEMBER_COUNT, seed=1), EVERYONE[:3]
     session, other = FreightSession(simulation), FreightSession(simulation, 1, submitters=())

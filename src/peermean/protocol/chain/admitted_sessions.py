@@ -331,12 +331,18 @@ class AdmittedSessions:
         )
 
     def _compute_backlog_wait_seconds(self, session_id: bytes) -> float:
-        """Unless an entry has ended since the close, the backlog may be due to an outage."""
+        """Unless an entry has ended since the close, the backlog may be due to an outage.
+
+        Entries also get certificates without a write quorum. This member's own registration then stalls.
+        """
         submitter = self._pipeline.entry.submitter
-        if submitter.load.seconds_since_entry < self.get_stage_seconds(session_id):
+        running, own = submitter.find_dealing_operation(), submitter.find_session_operation(session_id)
+        call_seconds = INPUT_CALL_SECONDS + (running.max_upload_seconds if running else 0.0)
+        limit_seconds = self._services.clock.get_seconds() - call_seconds
+        is_stalled = own is not None and own.attempt.can_count and own.advanced_at_seconds < limit_seconds
+        if submitter.load.seconds_since_entry < self.get_stage_seconds(session_id) and not is_stalled:
             return OUTAGE_SECONDS
-        running = submitter.find_dealing_operation()
-        return min(INPUT_CALL_SECONDS + (running.max_upload_seconds if running else 0.0), OUTAGE_SECONDS)
+        return min(call_seconds, OUTAGE_SECONDS)
 
     def _get_grace_seconds(self, session_id: bytes) -> float:
         return terms.grace_seconds if (terms := self.find_terms(session_id)) else 0.0
