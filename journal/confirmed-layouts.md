@@ -17,8 +17,7 @@ The reader had grown by one list of words per fault. No list can say whether `Di
 | A confirmation that dismisses every question | One click | It would dismiss fuel too, which is the fault itself |
 | **A code of the header, which makes the reader stricter about amounts and silent about its weak guesses** | One flag. A changed header is detected in a standing rule too. Files without it read as before, except for the seven faults | Both paths exist, so the heuristics stay |
 
-With `confirm_layout`, or if the session has `cost_includes`, each unread column of amounts must be counted or dismissed. In other sessions linehaul alone may be what is asked for, and the released guide reads it so.
-The report then lists the charges that were left out.
+Each unread column of amounts must be counted or dismissed. At first that held only with `confirm_layout` or `cost_includes`; [the review](confirmed-layouts-review.md) extended it to all sessions.
 
 The code is stored beside the saved options, so that release 0.6.0 can still read those. It rejects a saved `minimum_column`, `version_column`, `partial_loads` or signed meaning, which is better than to ignore one.
 
@@ -41,20 +40,14 @@ Twelve generated exports (`tests/files/realistic_exports.py`), each for two mont
 All twelve now need at most five answers in the first month and none in the second. 246 variants of four files (delimiters, encodings, titles, spellings of dates and numbers) gave no wrong cost.
 
 Then 70 further small files varied the seven faults. The first fixes missed over 30 of them, among them a large charge under an unknown name, months as names or headings, legs such as `4821-1`, and a minimum in a footer.
-Nine still pass unasked without a review, and [input files](../docs/input-files.md#limits) lists their kinds.
+Nine still passed unasked, and [the review](confirmed-layouts-review.md) continues from there.
 
 Wrong guesses:
 
-- That any column with dates of the period shows an export for that period. An invoice date then vouched for loads of two months before. Now it must be to the left, and the other dates at most 14 days early.
+- That any column with dates of the period shows an export for that period. An invoice date then vouched for loads of two months before. Its position and a margin of 14 days did not suffice either. Now only the pickup's column vouches.
 - That a column named `min` beside a flat cost is a minimum charge. The public air fares have `fareinc_min` beside `fareinc_max`.
 - That the first column of unknown meaning can be left out of every check, because it stands in for load numbers. It hid a first column `Shipped` or `Fuel`.
 - That `N word M` is a share of rows. `January 1 to 31` has that form.
-
-## Two compromises
-
-Several columns of `True` and `False` under unknown names now pass if each has both values on a quarter of the rows. Nothing in such a file tells a descriptive flag from one that voids a load, except that voids are rare.
-
-A footer without a total can only be understood by its words. The reader knows `rows`, `records`, `of`, `omit` and `truncat`, and a confirmed layout asks about every other new sentence.
 
 ## Cost
 

@@ -224,3 +224,11 @@ def test_confirmation_dismisses_the_doubts_about_unknown_columns():
     ):
         parse_file(data, SPEC, parse_option_values(preview.options))
     assert parse_file(data, SPEC, parse_option_values(preview.confirmation)).report.merged_row_count == 1
+
+
+@pytest.mark.parametrize(("name", "labels"), [("Shipped", []), ("Ran", ["by column 'ran'"])])
+def test_first_of_several_date_columns_is_not_proposed(name, labels):
+    text = (
+        f"Ordered,{name},Lane,Cost\n2027-01-28,2027-02-20,CHI-ATL,1300\n2027-01-10,2027-01-12,CHI-ATL,1900\n"
+    )
+    assert get_costs(answer_questions(text.encode(), labels).lanes) == {"CHI-ATL": 1900}

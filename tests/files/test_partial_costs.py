@@ -103,6 +103,7 @@ def test_unread_charge_needs_a_role_if_the_session_does_not_define_its_costs(col
     text, options = f"lane,{column},{name}\nCHI-ATL,1500,400\n", {"cost_column": column}
     check_answer(text, SPEC, options, "is not counted", {"cost_column": (column, name)}, 1900)
     assert read_costs(text, SPEC, **options, value_meaning=f"{name}:*=count") == {"CHI-ATL": 1500}
+    check_answer(text, SPEC, {"cost_column": name}, "is not counted", {"cost_column": (column, name)}, 1900)
 
 
 @pytest.mark.parametrize(("header", "values"), [("Linehaul", "1500"), ("Linehaul,Tolls", "1450,50")])
@@ -176,6 +177,7 @@ def test_partial_date_selects_the_period(name, outside, inside):
     ("header", "first", "second"),
     [
         ("Ordered,Ran", "2027-01-28,2027-02-20", "2027-01-10,2027-01-12"),
+        ("Purchased,Ran", "2027-01-28,2027-02-20", "2027-01-10,2027-01-12"),
         ("Invoiced,Ran", "2027-01-03,2026-12-22", "2027-01-14,2027-01-12"),
     ],
 )
@@ -192,6 +194,12 @@ def test_text_that_resembles_a_date_is_none(name, value):
     assert read_costs(f"lane,{name},cost\nCHI-ATL,{value},1900\n", SPEC) == {"CHI-ATL": 1900}
 
 
+def test_filter_for_an_earlier_month_does_not_pass_unasked():
+    text, options = "Month,lane,cost\nDec-26,CHI-ATL,1300\nJan-27,CHI-ATL,1900\n", {"filter_column": "Month"}
+    options["filter_value"] = "Dec-26"
+    check_answer(text, SPEC, options, "outside period", {"filter_value": "Jan-27"}, 1900)
+
+
 @pytest.mark.parametrize("title", ["Loads of December 2026", "From 12/01/2026 to 01/31/2027"])
 def test_title_of_another_period_needs_an_answer(title):
     answer = {"value_meaning": f"caption:{title}=count"}
@@ -204,7 +212,7 @@ def test_title_of_another_period_needs_an_answer(title):
         {"date_column": "Ran", "date_to": "2027-03-31"},
         {"value_meaning": "Ran:*=count"},
         {"value_meaning": "Ran:2027-03-20=count"},
-        {"filter_column": "Ran", "filter_value": "2027-03-20"},
+        {"filter_column": "Ran", "filter_value": "2027-03-20", "value_meaning": "Ran:*=count"},
     ],
 )
 def test_no_option_admits_a_row_below_the_minimum_age(options, monkeypatch):
@@ -418,6 +426,12 @@ def test_percentage_is_not_subtracted_as_an_amount(value, code):
     check_answer(
         data, SPEC, options, "%|percentage", {"value_meaning": "discount=subtract per 100 cost"}, 1900
     )
+
+
+def test_percentage_that_is_declared_as_a_fraction_names_its_meaning():
+    options = {"cost_column": ("cost", "fsc"), "value_meaning": "fsc=per cost"}
+    answer = {"value_meaning": "fsc=per 100 cost"}
+    check_answer("lane,cost,fsc\nCHI-ATL,1520,25%\n", SPEC, options, "'per 100 cost'", answer, 1900)
 
 
 def test_percentage_of_a_deduction_is_not_added():

@@ -12,6 +12,7 @@ from peermean.api.config import StandingSubmission, load_config, save_config
 from peermean.api.documents import Schedule
 from peermean.cli.common import ExitCode
 from peermean.errors import ConflictError, InvalidInputError
+from peermean.files.options import ReadOptions
 from peermean.membership import policy
 from peermean.node.automation.schedule_runs import list_runs
 from peermean.statistics.data_age import check_data_age
@@ -122,3 +123,19 @@ def test_standing_submission_that_awaits_the_data_age_raises_no_alert(tmp_path, 
         client.create_session({"topic": "van", "period": f"{datetime.now(UTC):%Y-%m}", "lanes": lanes})
         wait_until(lambda: any("min_data_age_days" in text for text in client.get_node().warnings))
         assert client.list_alerts() == []
+
+
+def test_date_to_does_not_admit_rows_below_the_minimum_age(tmp_path, monkeypatch):
+    sessions = policy.SessionPolicy(min_data_age_days=30)
+    monkeypatch.setattr("peermean.cluster.plan.Policy", partial(policy.Policy, sessions=sessions))
+    today = f"{datetime.now(UTC):%Y-%m-%d}"
+    options = ReadOptions(duplicates="mean", date_column="ran", date_to=today)
+    text = "lane,ran,cost\nA,2020-01-06,1800\nA,{},2000\n"
+    with run_cluster(tmp_path) as cluster, cluster.nodes[0].create_client() as client:
+        lanes = [{"lane": "A", "min": 400, "max": 6000}]
+        session_id = client.create_session({"topic": "van", "period": "2020-01", "lanes": lanes})
+        with pytest.raises(ConflictError, match="column 'ran' has a more recent date"):
+            client.submit_file(session_id, text.format(today).encode(), options)
+        assert not client.get_session(session_id).has_input
+        client.submit_file(session_id, text.format("2020-02-01").encode(), options)
+        assert client.get_input(session_id)[0].cost == 1900

@@ -116,9 +116,11 @@ class AmountColumnChecker:
                 yield f"times a quantity gives another column, so it may be a rate; {hint}", conversions
         if sign != "add " and SCALE_WORD.search(self._names[index]):
             yield f"is named with a scale; {hint}", conversions
-        if sign != "add " and self._is_percentage(rows, index, -1 if sign else 1):
+        suffixes = [suffix for other, suffix in self._formats if other == index]
+        displays_percentage = index != self._cost_indexes[0] and any(map(PERCENTAGE_WORD.search, suffixes))
+        if displays_percentage or (sign != "add " and self._is_percentage(rows, index, -1 if sign else 1)):
             entry = f"{name}={sign}per 100 {self._table.header.get_reference(self._cost_indexes[0]).lower()}"
-            whole_entry = f"{name}={'subtract times 1' if sign else 'add'}"
+            whole_entry = f"{name}={f'{sign}times 1' if sign or displays_percentage else 'add'}"
             yield (
                 f"may be a percentage; set value_meaning to {entry!r}, or to {whole_entry!r} if it has "
                 "amounts",
@@ -130,7 +132,7 @@ class AmountColumnChecker:
                 _FORMAT_UNIT.search(suffix) or has_quantity_column(self._table, unit)
             )
             is_checked = self._options.unit_rates != "keep"
-            is_percentage = other == index and PERCENTAGE_WORD.search(suffix)
+            is_percentage = other == index == self._cost_indexes[0] and PERCENTAGE_WORD.search(suffix)
             if (has_unit and is_checked) or (is_percentage and (is_checked or len(self._cost_indexes) > 1)):
                 yield f"displays {suffix[:40]!r} in row {row_number}; {hint}", conversions
 

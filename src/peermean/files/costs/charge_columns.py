@@ -115,10 +115,10 @@ class ChargeColumns:
         """The meanings that apply to a cost column whatever unit a row states."""
         self._cost_indexes = source.cost_indexes
         self._minimum_index = table.get_index(options.minimum_column) if options.minimum_column else None
-        self.percentage_indexes = {
-            source.cost_indexes[position]: self._find_column(meaning.quantity_column)
+        self.rate_meanings = {
+            source.cost_indexes[position]: meaning
             for position, meaning in self._conversions.items()
-            if meaning.quantity_column and meaning.factor == Decimal("0.01")
+            if meaning.quantity_column
         }
         self._deductions = self._find_deductions(source.cost_indexes, names)
         for position, name in enumerate(names) if self._conversions and len(names) > 1 else ():
@@ -235,9 +235,18 @@ class ChargeColumns:
             return None
         return Meaning("per", self._table.header.get_reference(index))
 
-    def read_percentage(self, index: int, cell: Cell) -> Cell:
-        """Return the number in a column with the meaning `per 100`. A share of a cost has no currency."""
-        if has_currency(cell) and not set(self.percentage_indexes[index]).isdisjoint(self._cost_indexes):
+    def read_rate(self, index: int, cell: Cell) -> Cell:
+        """Remove the percent sign under the meaning `per 100`. A share of a cost has no currency."""
+        meaning = self.rate_meanings[index]
+        if meaning.factor != Decimal("0.01"):
+            if str(cell).endswith("%"):
+                raise NumberFormatError(
+                    f"is a percentage; change its value_meaning to 'per 100 {meaning.quantity_column}'"
+                )
+            return cell
+        if has_currency(cell) and not set(self._find_column(meaning.quantity_column)).isdisjoint(
+            self._cost_indexes
+        ):
             raise NumberFormatError("has a currency, but value_meaning makes it a percentage")
         return remove_percent_sign(cell)
 

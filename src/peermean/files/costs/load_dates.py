@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from datetime import UTC, date, datetime, timedelta
 from itertools import islice
 
-from peermean.files.costs.cost_tables import END_WORDS, CostTable
+from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.findings import Findings
 from peermean.files.costs.label_columns import split_column_name
 from peermean.files.costs.problems import Answer, create_meaning_answer
@@ -23,7 +23,10 @@ DateRange = tuple[date, date]
 
 _TIME_OF_DAY = re.compile(r"[ T][0-9]{1,2}:.*")
 _TRIP_LIMIT_COLUMN = re.compile(r"(?:start|end|from|to)(?: (?:date|dt))?")
-_PICKUP_COLUMN = re.compile(rf"date|(?:.* )?(?:{END_WORDS[0]}|ship|pick|load).*")
+PICKUP_COLUMN = re.compile(
+    r"date|(?:.* )?(?:(?:ship|pick|load)(?:p?ed|ment)?(?: ?up)?|pu)(?: ?(?:date|dt|time|at|on))*"
+)
+"""Of several columns of dates, such a one tells when a load ran."""
 _COMPACT_MONTH = re.compile("(20[0-9]{2})([01][0-9])")
 _UNIX_TIME = re.compile("([12][0-9]{9})(?:[0-9]{3})?")
 _LETTER_BOUNDARY = re.compile("(?<=[0-9])(?=[A-Za-z]{3})|(?<=[A-Za-z]{3})(?=[0-9])")
@@ -169,7 +172,7 @@ class LoadDateChecker:
             for index, distances in columns.items()
             if distances and not any(distances.values()) and len(distances) >= min(2, self._record_count)
         ]
-        if any(_PICKUP_COLUMN.fullmatch(split_column_name(self._table, index)) for index in inside_indexes):
+        if any(PICKUP_COLUMN.fullmatch(split_column_name(self._table, index)) for index in inside_indexes):
             return
         outside_cells = []
         for index, distances in columns.items():
@@ -181,12 +184,11 @@ class LoadDateChecker:
                 continue
             name = self._table.get_name(index)
             findings.add_load_date(self._dates[1] + timedelta(max(distances.values())), name)
-            if index not in self._table.indexes:  # Otherwise a filter has selected these values.
-                outside_cells += [
-                    (index, text)
-                    for text, distance in distances.items()
-                    if distance and not self._meanings.find_column_meaning(name, text)
-                ]
+            outside_cells += [
+                (index, text)
+                for text, distance in distances.items()
+                if distance and not self._meanings.find_column_meaning(name, text)
+            ]
         if outside_cells:
             self._report_row(*outside_cells[0], columns, self._dates, findings)
 

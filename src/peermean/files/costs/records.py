@@ -383,8 +383,8 @@ class RecordReader:
                 is_omitted = is_omitted and (bool(values) or self._charges.is_credit_row(cells))
                 if values and not is_omitted and is_merged_copy(cell):
                     raise NumberFormatError("is in a merged cell; give each row its own value")
-                if not is_omitted and index in self._charges.percentage_indexes:
-                    cell = self._charges.read_percentage(index, cell)
+                if not is_omitted and index in self._charges.rate_meanings:
+                    cell = self._charges.read_rate(index, cell)
                 values.append(Decimal(0) if is_omitted else self._parser.parse_cell(cell, currency))
         except NumberFormatError as error:
             self._findings.add_error(

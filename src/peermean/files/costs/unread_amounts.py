@@ -49,7 +49,7 @@ _DIGITS = re.compile("[0-9]+")
 _CENTS = re.compile(r"[.,][0-9]{2}$")
 _RATIO = re.compile(r"0[.,][0-9]{3,}$")
 _MAX_CODE_COUNT = 8
-_MIN_CHARGE_SHARE = 0.01
+_MIN_CHARGE_SHARE, _MIN_UNREVIEWED_CHARGE_SHARE = 0.01, 0.05
 """Smaller numbers under an unknown name, relative to the cost, are counts or ratios."""
 _MAX_PRICE_RATIO = 4
 _MIN_RANGE_TO_RATE_RATIO = 100
@@ -255,19 +255,22 @@ class UnreadAmountChecker:
         if size > 1 and count_multiples(rows, index, cost_index):
             return False  # The total of the loads whose mean is the cost.
         if size < 0.5:
-            is_count = not COST_WORD.search(name) and not any(map(has_currency, texts))
             if not self._is_reviewed and _EARNINGS_COLUMN.fullmatch(name):
                 return False
-            return not is_count or (
-                size >= _MIN_CHARGE_SHARE and max(map(abs, numbers.values())) > _MAX_CODE_COUNT
-            )
+            min_share = _MIN_CHARGE_SHARE if self._is_reviewed else _MIN_UNREVIEWED_CHARGE_SHARE
+            is_count = size < min_share or max(map(abs, numbers.values())) <= _MAX_CODE_COUNT
+            return not is_count or bool(COST_WORD.search(name)) or any(map(has_currency, texts))
         cost_name = self._names[cost_index]
+        is_whole = is_total or cost_name == "cost"
+        is_surcharge = 2 < size <= 1 / _MIN_UNREVIEWED_CHARGE_SHARE and not is_whole
+        if is_surcharge and not _EARNINGS_COLUMN.fullmatch(cost_name):
+            return True  # The cost column may be a surcharge of this one.
         if TOTAL_COLUMN.match(name) and not TOTAL_COLUMN.match(cost_name):
             return True
         if not self._checks_prices or _are_alternatives(name, cost_name):
             return False
-        is_whole = size >= 1 and (is_total or cost_name == "cost")  # The other column is a price.
-        return bool(COST_WORD.search(name)) or (size <= _MAX_PRICE_RATIO and not is_whole)
+        is_price = size >= 1 and is_whole
+        return bool(COST_WORD.search(name)) or (size <= _MAX_PRICE_RATIO and not is_price)
 
     def _is_missing_from_total(self, index: int, is_known_charge: bool) -> bool:
         """Whether another column adds `index` to the cost, or the cost's own terms omit a known charge."""
@@ -356,16 +359,17 @@ class UnreadAmountChecker:
     def _report_charge(self, index: int, row_number: int, findings: Findings) -> None:
         name, rows, answers = self._table.get_name(index), self._sample.rows, self._list_answers(index)
         is_larger = all(row[index] >= row[self._cost_indexes[0]] for row in rows)
+        columns = " and ".join(repr(self._table.get_name(item)) for item in (*self._cost_indexes, index))
         if is_larger and TOTAL_COLUMN.fullmatch(self._names[index]):
             keys, remedy = ["replace"], "make it the only cost_column"
         elif is_larger:
-            keys, remedy = ["replace", "add", "minimum"], "name it as the only or as a further cost_column"
+            keys, remedy = ["replace", "add", "minimum"], f"set cost_column to it alone, or to {columns}"
         elif names_charge(self._names[index]):
-            keys, remedy = ["add"], "name it as a further cost_column"
+            keys, remedy = ["add"], f"set cost_column to {columns}"
         else:
             keys = ["add", "subtract", "minimum"]
             remedy = (
-                "name it as a further cost_column if it is a charge, or as minimum_column if it is a minimum"
+                f"set cost_column to {columns} if it is a charge, or minimum_column to it if it is a minimum"
             )
         definition = (
             f", and the session's costs include {self._cost_includes[:200]!r}" if self._cost_includes else ""

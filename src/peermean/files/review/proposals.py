@@ -10,7 +10,7 @@ from peermean.files.costs.column_sample import parse_value
 from peermean.files.costs.cost_tables import END_WORDS
 from peermean.files.costs.label_columns import split_header_name
 from peermean.files.costs.lanes import LaneMatcher
-from peermean.files.costs.load_dates import find_period_range, list_date_options
+from peermean.files.costs.load_dates import PICKUP_COLUMN, find_period_range, list_date_options
 from peermean.files.costs.load_numbers import LOAD_COLUMN
 from peermean.files.costs.loads import is_load_number
 from peermean.files.costs.matrices import COST_WORD
@@ -137,6 +137,11 @@ def propose_row_options(sample: TableSample, spec: SessionSpec) -> OptionValues:
         values = {"volume_source": ["rows"]} if spec.needs_volumes else {"duplicates": ["mean"]}
     if load_index is not None and len(sample.columns[load_index]) == len(sample.data_rows):
         values["load_column"] = [sample.header.get_reference(load_index)]
-    if date_indexes and find_period_range(spec.period):
-        values |= {"date_column": [sample.header.get_reference(date_indexes[0])]} | propose_dates(spec)
+    pickup_indexes = [
+        index for index in date_indexes if PICKUP_COLUMN.fullmatch(split_header_name(sample.header, index))
+    ]
+    # Among several other columns of dates, the member chooses once they differ about the period.
+    if (pickup_indexes or len(date_indexes) == 1) and find_period_range(spec.period):
+        column = sample.header.get_reference((pickup_indexes or date_indexes)[0])
+        values |= {"date_column": [column]} | propose_dates(spec)
     return values
