@@ -51,12 +51,12 @@ The bold cells are its costs. It also takes about 25 ms of CPU per second of upl
 | 48 nodes, likewise, 2 pairs after the last tuning | Median acknowledgement, s | 17, 20 | 15, 19 |
 | | Last one plus the close, s | 27, 31 | **34, 36** |
 | | Lane masks complete, s from the close | 2.7, 1.0 | −7.5, −8.3 |
-| 256 machines with BBR, 40 sessions | Median acknowledgement, s | 21.6 | 20.6, 20.7, 21.2 |
+| 256 machines, 40 sessions | Median acknowledgement, s | 21.6 | 20.6, 20.7, 21.2 |
 | 16 nodes on loopback, 10 sessions, 3 pairs | CPU per node and session, ms | 166, 148, 157 | 176, 130, 141 |
 
 The nodes of those pairs awaited a core for 30 to 80% of the time. Three further pairs of 48 nodes awaited one for 60 to 70%, and their median acknowledgement was 8 to 21% later with the scheduler.
 In two of them the summation's hedges multiplied its bytes on both sides, and the close took 107 s instead of 44 s, and 67 s instead of 59 s. Those three and the pairs of 24 precede the last tuning.
-The 256 machines ran it before the fix for BBR below, and with other commits than the run without it.
+The 256 machines ran it with CUBIC, before the last tuning, and with other commits than the run without it.
 
 **So control frames are 20 times faster during an upload, but no run on node processes shows a reliable gain for a burst.** Its uplinks still idle for over half of the time. After its quorum, a dealer waits about as long again for the last holders, and only then sends its proofs.
 

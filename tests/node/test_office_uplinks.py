@@ -57,8 +57,7 @@ def submit_files(clients, session_ids, markets):
 
 def count_entry_bytes(client):
     """Return the bytes of the encrypted frames that share the lane masks of admitted sessions."""
-    metrics, names = client.get_metrics(), ("Encrypted", "BackgroundEncrypted")
-    return sum(metrics.get(f'peermean_engine_events_total{{event="bytes_{name}"}}', 0) for name in names)
+    return client.get_metrics().get('peermean_engine_events_total{event="bytes_Encrypted"}', 0)
 
 
 def test_burst_is_announced_once_and_counts_every_member(tmp_path):

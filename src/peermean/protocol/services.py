@@ -75,13 +75,13 @@ class Services:
 
     def multicast_frame(self, peers: Iterable[int], frame: BaseFrame) -> None:
         """Send a component's `frame` once to each peer. This member gets it in a later job."""
-        data = b""
+        data, counter_name = b"", f"bytes_{type(frame).__name__.removeprefix('Background')}"
         for peer in peers:
             if peer == self.own_index:
                 self.queue_own_frame(frame)
                 continue
             data = data or encode(frame)
-            self.counters[f"bytes_{type(frame).__name__}"] += len(data)
+            self.counters[counter_name] += len(data)
             if not self.can_reach(peer):
                 self.tunnel.send_frame(peer, data)
             elif len(data) <= MAX_LINK_FRAGMENT_BYTES:
