@@ -62,6 +62,8 @@ A superseded entry names its replacement in its first line.
 | [lost-shares](lost-shares.md) | A holder recovers a share from 36 others, under blindings | |
 | [version-floors](version-floors.md) | Holders delete versions below a signed floor, instead of counting them for a lifetime | |
 | [repeated-frames](repeated-frames.md) | A repeat waits for a receipt of the previous copy | |
+| [protocol-versions](protocol-versions.md) | A policy setting selects a row of one table, and 90% of the nodes activate it | |
+| [request-queue](request-queue.md) | A request is stored and driven until it commits; why a stale one cannot win, and why pacing stayed | |
 
 ## Statistics and privacy
 
@@ -90,6 +92,9 @@ A superseded entry names its replacement in its first line.
 | [omitted-members](omitted-members.md) | The bounds for two liars allow for omitted members | |
 | [price-check](price-check.md) | Rounding counts against a coordinator's prices, and the tolerances follow the prices | |
 | [approved-terms](approved-terms.md) | Changed limits and markets read an input only after its owner has approved them | |
+| [organizer-limits](organizer-limits.md) | Members limit an organizer's closes, series and terms | |
+| [store-encryption](store-encryption.md) | A member's own costs are encrypted under its key file | |
+| [linked-price-bound](linked-price-bound.md) | Why linked prices exceed their bound, and what the next outcome format must do | |
 
 ## Node and interfaces
 
@@ -117,6 +122,9 @@ A superseded entry names its replacement in its first line.
 | [standing-provenance](standing-provenance.md) | A standing rule submits only a file whose period and rows it knows | |
 | [whole-file-accounting](whole-file-accounting.md) | Each part of a file is used, harmless, dismissed, or named in an error | |
 | [second-meanings](second-meanings.md) | Which misread files have the same bytes as valid ones | |
+| [confirmed-layouts](confirmed-layouts.md) | A member confirms a layout once, which makes the reader stricter about amounts | |
+| [app](app.md) | One interface serves both kinds of member; the app's token, and light members in later passes | |
+| [carrier-screens](carrier-screens.md) | The state of a request, the review of terms, the file's preview and the margin | |
 
 ## Speed
 
@@ -160,6 +168,11 @@ A superseded entry names its replacement in its first line.
 | [speed-bundles](speed-bundles.md) | Sessions are summed as a few vectors, by replicas that are known to run | |
 | [overload](overload.md) | Slowing down under overload, with the curve of completed against offered load | |
 | [queue-bounds](queue-bounds.md) | The bound of each queue, table and resend of the transport and the delivery | |
+| [link-benchmark](link-benchmark.md) | An uplink per member on one machine, with real TCP | |
+| [office-close](office-close.md) | Where the close's time goes on office links, and what stands between it and 3 s | |
+| [lane-mask-dealers](lane-mask-dealers.md) | Each session's lane masks come from another group, with timeouts from the first dealing | |
+| [upload-scheduler](upload-scheduler.md) | Shares start a few at a time, and control frames pass them | |
+| [uplinks](uplinks.md) | Windows per gateway, turns at the issuer, and waits from the observed upload rate | |
 
 ## Tests and reviews
 
@@ -198,3 +211,4 @@ A superseded entry names its replacement in its first line.
 | [open-inputs-after-0.5.0](open-inputs-after-0.5.0.md) | Attempts at the remaining doubled, revived and lost inputs | |
 | [third-bug-hunt](third-bug-hunt.md) | Finds before release 0.6.0, and in the fixes that followed | |
 | [release-0.6.0-full-size](release-0.6.0-full-size.md) | The promises on 1,000 nodes, with moves, a partition and a power loss after a close | |
+| [review-upgrades-and-organizer-limits](review-upgrades-and-organizer-limits.md) | A model-made review of rolling upgrades, `min_open_hours` and the encrypted store | |
