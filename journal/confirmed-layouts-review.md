@@ -1,7 +1,7 @@
 # Review of confirmed layouts
 
 A model-made review of [confirmed layouts](confirmed-layouts.md). It used 145 small model-made exports of the seven faults, written before the code was read, and followed the printed answers for 23 of them on a cluster.
-76 gave another cost than their author meant, without a question. 26 still do: see [what is left](#what-is-left).
+76 gave another cost than their author meant, without a question. 25 still do: see [what is left](#what-is-left).
 
 ## Found and fixed
 
@@ -16,7 +16,7 @@ A model-made review of [confirmed layouts](confirmed-layouts.md). It used 145 sm
 | Years, weeks, month numbers, days without a year, Unix times and titles were not compared with the period | They are |
 | An order date to the left vouched for a later pickup, and the preview proposed it as the load's date | The reader and the preview share one pattern for the pickup's column. Other columns that disagree need an answer |
 | `date_to`, a filter or a dismissal evaded `min_data_age_days` | The parser returns the latest date of a counted row, and the node or light member checks its age |
-| A filter removed a charge with an unknown code; a rate table's footer said `Plus fuel` | Both need an answer |
+| A filter removed a charge with an unknown code, or a row of a load under `Ref`; a rate table's footer said `Plus fuel` | Each needs an answer |
 | A minimum or a total was recognized by `min` or `revenue` | Any unread amount above a rate's product, and any cost beside a count that is not named as a rate or `cost` |
 
 Options saved by 0.6.0 were read by this version, by 0.6.0 again and by this version again, with the same costs. Only the file with unread fuel needed an answer.
@@ -32,7 +32,7 @@ A wrong guess: that any text which parses with a year appended is a date. `Margi
 
 ## What is left
 
-Of the 26, four follow an explicit date option, and three have no visible percent sign. The [limits](../docs/input-files.md#limits) list the kinds of the others.
+Of the 25, four follow an explicit date option, and three have no visible percent sign. The [limits](../docs/input-files.md#limits) list the kinds of the others.
 Most lack any evidence in the file, or are beside a column named `cost` in a session without `cost_includes`.
 
 The package did not shrink. Its heuristics serve files without a confirmed layout, and could go only if every export needed one, which would stop each released standing rule.

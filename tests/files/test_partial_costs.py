@@ -306,6 +306,12 @@ def test_any_filter_that_splits_a_load_is_detected(column, numbers, rule):
     check_answer(text, SPEC, options, "has another amount", {"partial_loads": "skip"}, 1900)
 
 
+@pytest.mark.parametrize("name", ["Ref", "Ticket", "Job #"])
+def test_split_load_is_detected_by_a_reference(name):
+    text = MOVES.replace("load", name)
+    check_answer(text, SPEC, MEAN | DELIVERED, "has another amount", {"partial_loads": "skip"}, 1900)
+
+
 def test_cancelled_row_is_no_part_of_its_load():
     assert read_costs(MOVES.replace("Rolling", "Void"), SPEC, **LOADS, **DELIVERED) == {"CHI-ATL": 1600}
 

@@ -39,10 +39,11 @@ class RemovedRowCollector:
         self._source, self._table = source, source.table
         self._charges, self._options, self._findings = charges, options, findings
         has_numbers = bool(options.load_column) or charges.has_load_numbers
+        self._has_references = charges.load_index is None and options.has_loads
+        """Whether a column such as `Ref` may stand in for the load numbers."""
         is_enabled = options.partial_loads != "keep" and options.load_amounts != "separate"
-        self._load_index = (
-            charges.load_index if has_numbers and is_enabled and not spec.needs_curves else None
-        )
+        is_enabled &= (has_numbers or self._has_references) and not spec.needs_curves
+        self._load_index = charges.number_index if is_enabled else None
         self._adds_rows = options.load_amounts in ("add", "add-related")
         self._meanings = ValueMeanings(options.value_meanings)
         self._reported_charges: set[str] = set()
@@ -64,14 +65,17 @@ class RemovedRowCollector:
             if is_declared or classify_value(normalize_column_name(texts[cause]), "type"):
                 return
         is_repeated = self._options.load_amounts == "repeated" and cause != OUTSIDE_DATES
-        if self._load_index is not None and not is_repeated:
+        may_be_period = self._has_references and cause == OUTSIDE_DATES  # A contract's number recurs.
+        if self._load_index is not None and not (is_repeated or may_be_period):
             key = _get_load_key(texts[self._load_index] or latest_load_id, self._options)
             self._candidates.extend((hash(key), row_number, -1 if lane_index is None else lane_index, cause))
 
     def collect_rows(self, lanes: Mapping[int, list[Record]]) -> None:
         """Read those removed rows again that share their load with a record in `lanes`."""
-        records = chain.from_iterable(lanes.values()) if self._candidates else ()
-        keys = {hash(key): key for record in records if (key := _get_load_key(record.load_id, self._options))}
+        records = list(chain.from_iterable(lanes.values())) if self._candidates else []
+        keys = {hash(key): key for record in records if (key := _get_load_key(record.number, self._options))}
+        if self._has_references and 2 * len(keys) <= len(records):
+            return  # They number customers or lanes.
         rows = {
             row_number: (None if lane_index < 0 else lane_index, keys[key_hash], cause)
             for key_hash, row_number, lane_index, cause in zip(*[iter(self._candidates)] * 4, strict=True)
@@ -119,7 +123,7 @@ class RemovedRowCollector:
         )
         if self._load_index is not None and record.cost and is_part and is_status:
             row = RemovedRow(format_row_number(record.row_number, record.sheet), "which value_meaning skips")
-            self._add_removed_row(lane_index, _get_load_key(record.load_id, self._options), row)
+            self._add_removed_row(lane_index, _get_load_key(record.number, self._options), row)
 
     def _check_charge(self, row_number: int, index: int, text: str) -> None:
         name = self._table.get_name(index)
@@ -152,7 +156,7 @@ def check_partial_loads(
     for index, records in list(lanes.items()):
         lane, loads = spec.lane_names[index], dict[str, list[Record]]()
         for record in records:
-            loads.setdefault(_get_load_key(record.load_id, options), []).append(record)
+            loads.setdefault(_get_load_key(record.number, options), []).append(record)
         skipped_ids: set[str] = set()
         for load_id, rows in loads.items():
             removed = findings.removed_rows.get((index, load_id)) or findings.removed_rows.get(
@@ -161,7 +165,7 @@ def check_partial_loads(
             if not removed or not is_load_number(load_id, has_codes=True) or _repeats_total(removed, rows):
                 continue
             if options.partial_loads == "skip":
-                skipped_ids.update(record.load_id for record in rows)
+                skipped_ids.update(record.number for record in rows)
                 for record in rows:
                     findings.skip_record(record, lane, "another row of its load is left out")
             else:
@@ -173,7 +177,7 @@ def check_partial_loads(
                     "their cost",
                     removed.answers,
                 )
-        lanes[index] = [record for record in records if record.load_id not in skipped_ids]
+        lanes[index] = [record for record in records if record.number not in skipped_ids]
         if not lanes[index]:
             del lanes[index]
 
