@@ -425,8 +425,9 @@ class SummationComponent(Component):
         self._exchange.record_payloads(peer, frame)
         self._idle_since_seconds = math.inf
         for payload in frame.payloads:
-            if payload.session_id in self._summations:
-                self._summations[payload.session_id].add_payload(peer, payload)
+            if summation := self._summations.get(payload.session_id):
+                self._exchange.record_payload_delay(peer, payload, summation.context.timer)
+                summation.add_payload(peer, payload)
             elif payload.session_id in self._records and payload.key.kind is Kind.SUM_SHARE:
                 self._store_early_share(peer, payload)
 

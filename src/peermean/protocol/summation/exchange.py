@@ -6,14 +6,14 @@ subscription. An awaited source is polled after a silence, which finds later fai
 
 A false failure makes further members decode, so under overload it would cause more of them. Frames therefore
 overtake the queued jobs, and a peer must be much slower than most to have failed. The timeouts grow with the
-delay of the median peer's payloads, so slower or busier uplinks postpone the replacements.
+delay of the median source's payloads, so slower or busier uplinks postpone the replacements. A member with
+few sources may have measured only cheaters, so that growth has a limit.
 
 A frame costs more than its contents, and any frame is an acknowledgement. So two requests that cross answer
 each other, and a subscription that precedes the manifest is answered by the first frame after the manifest.
 """
 
 import math
-import statistics
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -29,6 +29,7 @@ from peermean.protocol.liveness.clock import Clock
 from peermean.protocol.services import Services
 from peermean.protocol.summation.frames import (
     SHARE_KINDS,
+    Key,
     Payload,
     Subscription,
     SummationPayloads,
@@ -52,11 +53,18 @@ UPLOAD_GROWTH_FACTOR = 3
 """A payload may take this many times `BatchTimer.payload_seconds`."""
 LAG_FACTOR = 2
 """Likewise for a replica's lag behind its group. Each one awaits other uplinks."""
+MAX_DELAY_FACTOR = 3
+"""A measured delay counts up to this many times a holder's longest step at 20 Mbit/s, plus a request."""
 POLL_INTERVAL_SHARE = 0.25
 LARGE_BATCH_POLL_FACTOR = 2
 """Its members are busy, so an awaited peer is polled only after this many reply timeouts of silence."""
 MEDIAN_DELAY_FACTOR = 3
 """A reply is late after this many times the median peer's delay, but at most `STALL_ROUND_TRIPS`."""
+
+
+def _find_median(values: list[float]) -> float:
+    """Return the lower median of the non-empty `values`."""
+    return sorted(values)[(len(values) - 1) // 2]
 
 
 class BatchTimer:
@@ -81,7 +89,9 @@ class BatchTimer:
         self.late_peers: set[int] = set()
         """Those that reply, but have not started this manifest in time."""
         self.payload_seconds: float | None = None
-        """The median peer's longest time from a digest to its payload, or None before the first payload."""
+        """The median source's longest time from a digest to its payload, or None before the first one."""
+        self.request_times: dict[tuple[int, bytes, Key], float] = {}
+        """By source, bundle ID and key, for each expected payload. No other payload is measured."""
         self._min_upload_seconds = UPLOAD_VECTOR_COUNT * vector_bytes / MIN_UPLINK_BYTES_PER_SECOND
 
     @property
@@ -97,6 +107,14 @@ class BatchTimer:
     @property
     def hedge_seconds(self) -> float:
         return self.reply_timeout_seconds / REQUEST_ROUND_TRIPS
+
+    def expect_payload(self, peer: int, bundle_id: bytes, key: Key) -> None:
+        self.request_times.setdefault((peer, bundle_id, key), self.clock.get_seconds())
+
+    def update_payload_seconds(self, delays: list[float]) -> None:
+        request_seconds = REQUEST_ROUND_TRIPS * self.clock.round_trip_seconds
+        max_seconds = request_seconds + MAX_DELAY_FACTOR * self._min_upload_seconds
+        self.payload_seconds = min(_find_median(delays), max_seconds) if delays else None
 
     def get_elapsed_seconds(self) -> float:
         return self.clock.get_seconds() - self.started_at_seconds
@@ -175,8 +193,10 @@ class Exchange:
         record = self.peers[peer]
         outbox = self._queue_update(peer)
         outbox.subscriptions.append(subscription)
-        if subscription.needs_payload and record.pending_payload_count <= 0:
-            record.upload_since_seconds = self.services.clock.get_seconds()
+        if subscription.needs_payload:
+            timer.expect_payload(peer, subscription.session_id, subscription.key)
+            if record.pending_payload_count <= 0:
+                record.upload_since_seconds = self.services.clock.get_seconds()
         if not self.is_known_to_run(peer, timer):
             is_sole_source = subscription.needs_payload and subscription.key.kind not in SHARE_KINDS
             outbox.needs_reply |= timer.is_large or is_sole_source
@@ -215,12 +235,16 @@ class Exchange:
             self._queue_update(peer)
 
     def record_payloads(self, peer: int, frame: SummationPayloads) -> None:
-        self.record_frame(peer, frame.slot_number)
         record = self.peers[peer]
+        self.record_frame(peer, max(frame.slot_number, record.slot_number))  # Later updates can overtake it.
         record.is_payload_overdue = False
         record.pending_payload_count -= len(frame.payloads)
-        if peer != self.services.own_index:
-            upload_seconds = record.heard_at_seconds - record.upload_since_seconds
+
+    def record_payload_delay(self, peer: int, payload: Payload, timer: BatchTimer) -> None:
+        requested_at_seconds = timer.request_times.pop((peer, payload.session_id, payload.key), None)
+        if requested_at_seconds is not None and peer != self.services.own_index:
+            record = self.peers[peer]
+            upload_seconds = record.heard_at_seconds - max(record.upload_since_seconds, requested_at_seconds)
             record.payload_seconds = max(record.payload_seconds or 0.0, upload_seconds)
 
     def clear_records(self) -> None:
@@ -271,7 +295,7 @@ class Exchange:
         """Judge each peer once per round. All receivers of the batch share the verdicts."""
         self._update_reply_timeout(timer)
         delays = [item.payload_seconds for item in self.peers.values() if item.payload_seconds is not None]
-        timer.payload_seconds = statistics.median_low(delays) if delays else None
+        timer.update_payload_seconds(delays)
         now_seconds, allowance_seconds = self.services.clock.get_seconds(), timer.get_allowance_seconds()
         start_deadline_seconds = timer.started_at_seconds + timer.hedge_seconds
         late_peers = set()
@@ -323,7 +347,7 @@ class Exchange:
             else max(record.reply_seconds, now_seconds - record.awaited_since_seconds)
             for record in self.peers.values()
         ]
-        seconds = MEDIAN_DELAY_FACTOR * sorted(delays or [0.0])[(len(delays) - 1) // 2]
+        seconds = MEDIAN_DELAY_FACTOR * _find_median(delays or [0.0])
         timer.reply_timeout_seconds = min(
             max(seconds, REQUEST_ROUND_TRIPS * clock.round_trip_seconds),
             STALL_ROUND_TRIPS * clock.round_trip_seconds,

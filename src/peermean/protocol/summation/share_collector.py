@@ -73,6 +73,8 @@ class ShareCollector(Receiver):
         if self._is_pushed:
             self._sources.update(list_push_sources(context, key, services.own_index))
             self._subscriptions = {holder: holder in self._sources for holder in self._holders}
+            for holder in self._sources:
+                self._timer.expect_payload(holder, self._session_id, key)
         else:
             self._request_shares(self._select_sources())
             for holder in self._holders:
