@@ -9,7 +9,7 @@ from peermean.membership.protocols import OLDEST_PROTOCOL_VERSION
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.expected_summands import LANE_MASK_COUNT
 from peermean.protocol.entry.lane_dealers import list_dealer_orders
-from peermean.protocol.entry.lane_masks import FIRST_BATCH_LENGTH, MAX_YIELD_SECONDS
+from peermean.protocol.entry.lane_masks import FIRST_BATCH_LENGTH, MAX_YIELD_SECONDS, LaneMasks
 from peermean.testing.entry_network import EntryNetwork
 from peermean.testing.simulator import Simulation
 from tests.protocol.entry.support import alter_type, drop_type, open_ready_session, record_type
@@ -131,3 +131,35 @@ def test_series_of_admissions_delays_the_lane_masks_of_no_shard_indefinitely():
         session_ids.append(network.open_session())
         network.simulation.run_for(0.25)
     assert all(map(network.has_lane_masks, session_ids[:30]))
+
+
+@pytest.mark.parametrize(
+    ("withholding_positions", "paused_positions"),
+    [((0, 1), (2,)), ((3, 4), (0, 1, 2)), ((0, 1), (2, 3, 4, 5)), ((), range(6))],
+)
+def test_wait_for_a_turn_does_not_lengthen_the_later_turns(
+    withholding_positions, paused_positions, monkeypatch
+):
+    monkeypatch.setattr(LaneMasks, "is_active", True)  # A close runs short rounds too.
+    network = EntryNetwork(48)
+    order = list_dealer_orders(network.roster)[0][0]
+    for position in withholding_positions:
+        drop_type(network, order[position], frames.Share)
+    for position in paused_positions:
+        network.simulation.pause(order[position])
+    session_id = network.open_session()
+    network.simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds=20)
+    assert count_dealings(network) <= 2 * count_first_dealers(network)
+
+
+def test_restarted_holders_replace_withholding_dealers_without_a_further_wait():
+    network = EntryNetwork(48)
+    order = list_dealer_orders(network.roster)[0][0]
+    withheld_shares = [drop_type(network, member, frames.Share) for member in order[:2]]
+    session_id = network.open_session()
+    network.simulation.run_until(lambda: network.get_component(order[4]).lane_masks.list_masks(session_id, 0))
+    network.simulation.run_for(0.1)
+    for member in order[3:8]:
+        network.simulation.restart(member)
+    network.simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds=4)
+    assert all(withheld_shares)

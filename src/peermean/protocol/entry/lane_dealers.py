@@ -9,7 +9,7 @@ timeout assumes a speed of the uplinks. journal/lane-mask-dealers.md has the mea
 from collections import Counter
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
-from itertools import chain, islice
+from itertools import chain
 
 from peermean.membership.roster import Roster
 from peermean.protocol.core.timeouts import REPORT_ROUND_TRIPS, STALL_ROUND_TRIPS
@@ -55,7 +55,7 @@ class DealerSchedule:
     """The holders before this one."""
     opened_at: float
     first_mask_round_trips: float | None = None
-    """From the opening to the first lane mask."""
+    """From its dealer's turn to the first lane mask."""
     own_round_trips: float = 0.0
     """The duration of this holder's latest dealing since the opening, in which no idle time has passed."""
 
@@ -65,21 +65,33 @@ class DealerSchedule:
         first = REPORT_ROUND_TRIPS if self.first_mask_round_trips is None else self.first_mask_round_trips
         return max(first, self.own_round_trips)
 
-    def record_mask(self, now: float) -> None:
+    def record_mask(self, dealer: int, now: float) -> None:
+        """The dealer's wait for its turn is no part of its dealing."""
         if self.first_mask_round_trips is None:
-            self.first_mask_round_trips = now - self.opened_at
+            position = self.predecessors.index(dealer) if dealer in self.predecessors else None
+            wait = _compute_turn_round_trips(len(self.predecessors[:position]))
+            self.first_mask_round_trips = max(now - self.opened_at - wait, 0.0)
 
     def is_due(
         self, now: float, finished: Collection[int], fraudulent: Collection[int], detector: FailureDetector
     ) -> bool:
-        """Return whether this holder should deal. `finished` has the dealers whose masks it knows."""
+        """Return whether this holder should deal. `finished` has the dealers whose masks it knows.
+
+        After its turn, it allows for a dealing of each running predecessor from the third on.
+        """
         dealers = [dealer for dealer in self.predecessors if dealer not in fraudulent]
-        turn, elapsed = len(dealers) - LANE_MASK_COUNT + 1, now - self.opened_at
-        if elapsed >= turn * (TURN_ROUND_TRIPS + DEALING_TIME_FACTOR * self.dealing_round_trips):
-            return True
-        if elapsed < turn * TURN_ROUND_TRIPS:  # Asking whether a dealer is down probes it.
+        overdue = now - self.opened_at - _compute_turn_round_trips(len(dealers))
+        if overdue < 0:  # Asking whether a dealer is down probes it.
             return False
         running = (
             dealer for dealer in dealers if dealer in finished or not detector.watch_peer(dealer).is_down
         )
-        return len(list(islice(running, LANE_MASK_COUNT))) < LANE_MASK_COUNT
+        return len(dealers) < LANE_MASK_COUNT or all(
+            overdue >= count * DEALING_TIME_FACTOR * self.dealing_round_trips
+            for count, _ in enumerate(running, 2 - LANE_MASK_COUNT)
+        )
+
+
+def _compute_turn_round_trips(predecessor_count: int) -> float:
+    """Return the earliest start of a dealer, from the opening."""
+    return max(predecessor_count - LANE_MASK_COUNT + 1, 0) * TURN_ROUND_TRIPS

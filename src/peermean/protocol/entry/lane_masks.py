@@ -121,19 +121,17 @@ class LaneMasks:
         self._update_idle_time()
         self._debouncer.record_arrival(self._debouncer.has_recent_arrival)
         self._opened_at_seconds[session_id] = self._services.clock.get_seconds()
-        for sharing_id in self._store.list_sharings(session_id):
-            if lane_mask := self._store.read_record(sharing_id):
-                self._index_mask(session_id, lane_mask)
         session = self._context.sessions[session_id]
-        for shard_index, state in self._shards.items():
-            if self.find_selection(session_id, shard_index):
-                continue
+        for state in self._shards.values():
             if not state.schedules:
                 state.backoff = self._create_backoff()
             is_spread = len(state.orders) > 1 and session.layout.length >= MIN_SPREAD_LENGTH
             order = state.orders[is_spread * session.rotation % len(state.orders)]
             predecessors = order[: order.index(self._services.own_index)]
             state.schedules[session_id] = DealerSchedule(predecessors, self._idle_round_trips)
+        for sharing_id in self._store.list_sharings(session_id):
+            if lane_mask := self._store.read_record(sharing_id):
+                self._index_mask(session_id, lane_mask)
         self._services.host.call_later(0.0, self._begin_dealing)
 
     def finish_session(self, session_id: bytes) -> None:
@@ -210,7 +208,7 @@ class LaneMasks:
         if session_id not in schedules:
             return
         self._update_idle_time()
-        schedules[session_id].record_mask(self._idle_round_trips)
+        schedules[session_id].record_mask(scope.owner, self._idle_round_trips)
         if self.find_selection(session_id, shard_index):
             del schedules[session_id]
             for listener in self.listeners:
