@@ -1,6 +1,7 @@
 """Large frames start a few at a time, small ones pass them, and no peer can hold up the others."""
 
 import asyncio
+import socket
 from collections import deque
 
 import pytest
@@ -10,7 +11,7 @@ from peermean.membership.identity import Identity
 from peermean.network import upload_window
 from peermean.network.framing import BackgroundPayload
 from peermean.network.limits import TransportLimits
-from peermean.network.tcp_state import TcpState
+from peermean.network.tcp_state import TcpState, read_tcp_state
 from peermean.network.upload_scheduler import MIN_SCHEDULED_SIZE, POLL_SECONDS, UploadScheduler
 from peermean.network.upload_window import INITIAL_SIZE, MAX_ROUND_SECONDS, MIN_SIZE, UploadWindow
 from tests.benchmarks.support import requires_link_emulation
@@ -125,6 +126,11 @@ async def test_round_trip_of_a_link_that_has_only_started_is_ignored(network):
     await wait_until(lambda: samples)
     sending_link.state = create_state(200, acknowledged_bytes=SHARE_SIZE // 2)
     await wait_until(lambda: samples[-1] == [sending_link.state])
+
+
+def test_state_is_unknown_if_the_kernel_refuses_tcp_info():
+    with socket.socket(type=socket.SOCK_DGRAM) as connection:
+        assert read_tcp_state(connection) == TcpState()
 
 
 def run_rounds(window, states, count=1, demanded_bytes=None):

@@ -39,5 +39,8 @@ class TcpState(NamedTuple):
 def read_tcp_state(connection: socket.socket) -> TcpState:
     if sys.platform != "linux":
         return TcpState()
-    data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    try:
+        data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    except OSError:  # An emulation of Linux or a sandbox may refuse `TCP_INFO`.
+        return TcpState()
     return TcpState(*_TCP_INFO.unpack(data.ljust(_TCP_INFO.size, b"\0")))
