@@ -95,3 +95,18 @@ def test_issuer_that_stays_busy_is_replaced():
     assert network.wait_for_results([request], timeout_seconds=5) == [WriteResult.COMMITTED]
     assert withheld_offers
     assert network.sum_counter("entry_failed_issuers") == 1
+
+
+def test_issuer_that_stays_busy_after_its_offer_gains_only_the_concurrent_turns(monkeypatch):
+    network = EntryNetwork(9, lane_count=2000)
+    (session_id,), issuer = open_sessions(network, 1), list_issuers(network)[0]
+    length = network.get_component(issuer).context.get_aligned_length(session_id)
+    monkeypatch.setattr(issuer_turns, "WINDOW_LENGTH", 2 * length)
+    monkeypatch.setattr(input_dealing, "_estimate_queued_turn_count", lambda roster: 100)
+    network.get_component(issuer).issuer._is_busy = lambda key: True
+    withheld_shares = drop_type(network, issuer, frames.Share)
+    rejections = record_type(network, issuer, frames.Rejection)
+    request = network.submit_input(OWNER, session_id)
+    assert network.wait_for_results([request], timeout_seconds=5) == [WriteResult.COMMITTED]
+    assert withheld_shares
+    assert any(frame.reason == frames.BUSY_REASON for _, frame in rejections)

@@ -8,6 +8,7 @@ from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.entry import InputDealer
 from peermean.crypto.signatures import verify_signature
+from peermean.membership.roster import Roster
 from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS
 from peermean.protocol.delivery.receipts import QueueProbe
 from peermean.protocol.entry.certification import Certification
@@ -15,6 +16,7 @@ from peermean.protocol.entry.context import EntryContext
 from peermean.protocol.entry.distribution import Distribution, Distributions
 from peermean.protocol.entry.frames import Challenge, MaskOffer, MaskRelease, MaskRequest
 from peermean.protocol.entry.header import Header, Scope, compute_issuer_statement, compute_terms_statement
+from peermean.protocol.entry.issuer_turns import count_concurrent_turns
 from peermean.protocol.register.versions import SignedVersion
 
 TURN_UPLOAD_FACTOR = 3
@@ -109,9 +111,9 @@ class InputDealing:
         services = self._context.services
         seconds = services.clock.get_seconds() - self._awaited_since_seconds
         if self._has_busy_notice:
-            roster = self._context.roster
-            # The roster spreads the full members evenly over the issuers, and the light ones at random.
-            turn_count = 1 + 2 * len(roster.light_members) / roster.member_count
+            turn_count = _estimate_queued_turn_count(self._context.roster)
+            if self.distribution:  # After the offer, the queued requests no longer precede this one.
+                turn_count = min(turn_count, count_concurrent_turns(sum(self.scope.aligned_lengths)))
             return seconds - turn_count * self._estimate_turn_seconds()
         if seconds > REQUEST_ROUND_TRIPS * services.clock.round_trip_seconds:
             self._request_probe = self._request_probe or QueueProbe(
@@ -142,6 +144,11 @@ class InputDealing:
         upload_round_trips = context.estimate_upload_round_trips(sum(self.scope.aligned_lengths))
         turn_round_trips = TURN_UPLOAD_FACTOR * upload_round_trips + REQUEST_ROUND_TRIPS
         return turn_round_trips * context.services.clock.round_trip_seconds
+
+
+def _estimate_queued_turn_count(roster: Roster) -> float:
+    """The roster spreads the full members evenly over the issuers, and the light ones at random."""
+    return 1 + 2 * len(roster.light_members) / roster.member_count
 
 
 def is_offer_valid(context: EntryContext, issuer: int, offer: MaskOffer) -> bool:

@@ -35,6 +35,15 @@ RequestKey = tuple[int, bytes]
 """The owner and its request ID."""
 
 
+def count_concurrent_turns(length: int) -> int:
+    """Return how many sharings of `length` elements an issuer deals at a time."""
+    return math.ceil(WINDOW_LENGTH / _clamp_length(length))
+
+
+def _clamp_length(length: int) -> int:
+    return min(max(length, WINDOW_LENGTH // MAX_TURN_COUNT), WINDOW_LENGTH // MIN_TURN_COUNT)
+
+
 @dataclass
 class _Turn:
     length: int
@@ -56,8 +65,7 @@ class IssuerTurns:
 
     def add_request(self, key: RequestKey, length: int, issue_mask: Callback) -> None:
         """Call `issue_mask` in the turn of a sharing of `length` elements, if possible synchronously."""
-        length = min(max(length, WINDOW_LENGTH // MAX_TURN_COUNT), WINDOW_LENGTH // MIN_TURN_COUNT)
-        self._turns[key] = _Turn(length, issue_mask)
+        self._turns[key] = _Turn(_clamp_length(length), issue_mask)
         self._begin_turns()
 
     def remove_request(self, key: RequestKey) -> None:
