@@ -17,7 +17,7 @@ The same costs are in the summaries, repeat filters, exposure sets, limit readin
 
 Values have a marker, so a store can mix both kinds, and old stores and backups need no migration. Release 0.6.0 cannot read them, so encryption starts with the first chain of protocol 7, which that release refuses too.
 
-A node whose key file lacks a key of its store refuses to start, and says what to do. The first version listed those values as lost. But the repair of lost values deletes submissions, and a lost summary makes every later input a possible repeat.
+A node whose key file lacks the key of a stored value refuses to start, and says what to do. The first version listed those values as lost. But the repair of lost values deletes submissions, and a lost summary makes every later input a possible repeat.
 Such a node never ran anyway: its stored epochs are authenticated with the earlier key, so it exited with a traceback, as in 0.6.0.
 
 ## Cost

@@ -54,7 +54,7 @@ from peermean.storage.store_format import (
     is_replaceable,
 )
 from peermean.storage.work_directories import remove_abandoned_directories
-from peermean.store_keys import get_record_kind
+from peermean.store_keys import get_record_kind, is_private_record
 
 NEW_MEMBER_KEY = "node/new-member"
 """Present from the creation of a member until its first roster. It tells a new disk from a lost one."""
@@ -159,13 +159,15 @@ class Store:
     def load_secrets(self, secrets: Sequence[bytes]) -> None:
         """Call it before the first read of a private value. `secrets` are those of `RecordCipher`.
 
-        Raise StorageError if one is missing, because the repair of lost values would delete its values.
+        Raise StorageError if a value needs another one, because it could be deleted or overwritten as lost.
         """
         self._cipher = RecordCipher(secrets, lambda data: decompress_value(data, _NO_BASE).data)
         used_ids = {
             key.removeprefix(_ENCRYPTION_KEY_PREFIX) for key in self.list_recent_keys(_ENCRYPTION_KEY_PREFIX)
         }
-        if used_ids.difference(map(bytes.hex, self._cipher.key_ids)):
+        if used_ids.difference(map(bytes.hex, self._cipher.key_ids)) and any(
+            self.read(key) is None for key in self.list_keys("") if is_private_record(key)
+        ):
             raise StorageError(
                 "it is encrypted under a key that key_file lacks. Restore the earlier key_file, and put a "
                 "replacement beside it with the suffix .next. If it is lost, start with an empty directory"
