@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from datetime import UTC, datetime
 
 import psutil
@@ -13,6 +14,7 @@ from peermean.alliance.diagnosis import diagnose_member
 from peermean.app.sessions import EXTRA_LISTED_COUNT
 from peermean.cli.common import ExitCode
 from peermean.client import Client
+from peermean.light.app_address import find_running_app
 from peermean.light.gateways import REPLY_TIMEOUT_SECONDS
 from tests.app.support import run_app
 from tests.cli.support import run_command
@@ -27,6 +29,8 @@ def create_file(cost):
 
 def test_member_joins_across_a_restart_and_submits_without_one(cluster, tmp_path):
     config_file = tmp_path / "new" / "member.toml"
+    config_file.parent.mkdir()
+    (saved_message := config_file.with_name("invitation.txt")).write_text("Dear carrier, ...")
     with cluster.nodes[0].create_client() as client:
         invitation = client.create_invitation("invited").invitation
         with run_app(config_file) as app:
@@ -54,6 +58,7 @@ def test_member_joins_across_a_restart_and_submits_without_one(cluster, tmp_path
         app.wait_for_session(session_id, status="done", is_counted=True)
         assert app.http.post("/v1/app/quit").status_code == 200
         assert app.process.wait(30) == 0
+    assert saved_message.exists()
     assert sorted(path.name for path in (config_file.parent / "state").glob("*.*ml")) == []
 
 
@@ -119,6 +124,32 @@ def test_app_serves_its_last_listing_without_a_network_and_recovers(cluster, con
         assert "too-few-gateways" in [item.code for item in diagnose_member(config_file, 1)]
     wait_until(lambda: app.get_document("/v1/node")["ready"])
     app.submit_file(open_id, create_file(760))
+
+
+def test_app_that_starts_without_a_network_serves_its_stored_listing(cluster, config_file):
+    done_id, open_id = open_session(cluster, "stored 1"), open_session(cluster, "stored 2")
+    with run_app(config_file) as app:
+        app.submit_file(done_id, create_file(650))
+        app.submit_file(open_id, create_file(760))
+        close_session(cluster, done_id)
+        app.wait_for_session(done_id, is_counted=True)
+    close_session(cluster, open_id)
+    with ExitStack() as resources:
+        with pause_nodes(cluster.nodes):
+            app = resources.enter_context(run_app(config_file))
+            app.wait_for_state("running")
+            assert not app.get_document("/v1/node")["ready"]
+            app.wait_for_session(open_id, status="open", input_state="committed")
+            assert app.get_document(f"/v1/sessions/{done_id}/comparison")["lanes"][0]["own_cost"] == 650
+        app.wait_for_session(open_id, status="done", is_counted=True)
+
+
+def test_apps_that_start_at_once_show_the_same_url(tmp_path):
+    with ExitStack() as apps, ThreadPoolExecutor() as executor:
+        starts = [executor.submit(apps.enter_context, run_app(tmp_path / "peermean.toml")) for _ in range(4)]
+        assert {start.result().url for start in starts} == {
+            find_running_app(tmp_path / "state").dashboard_url
+        }
 
 
 def test_concurrent_requests_stay_within_the_gateways_limit(cluster, app):

@@ -13,7 +13,7 @@ from pathlib import Path
 from peermean.alliance.member_directory import STATE_DIRECTORY_NAME
 from peermean.api.config import generate_token, load_config
 from peermean.documents import create_directory, write_file_atomically
-from peermean.errors import InvalidInputError, UnavailableError
+from peermean.errors import ConflictError, InvalidInputError, UnavailableError
 from peermean.kernel_cache import import_kernels
 from peermean.light.app_address import AppAddress, find_running_app, publish_address
 from peermean.node.runtime.logs import JsonFormatter
@@ -24,10 +24,7 @@ LAUNCH_FILE_NAME = "open-app.html"
 def launch_app(config_file: Path, port: int, opens_browser: bool) -> None:
     """Return once the app has stopped, or at once if the member's app is already running."""
     state_directory = _find_state_directory(config_file)
-    if address := find_running_app(state_directory):
-        print(address.dashboard_url, flush=True)
-        if opens_browser:
-            _open_browser(state_directory)
+    if _show_running_app(state_directory, opens_browser):
         return
     with ExitStack() as resources:
         try:
@@ -36,7 +33,9 @@ def launch_app(config_file: Path, port: int, opens_browser: bool) -> None:
             create_directory(config_file.absolute().parent, 0o700)
             resources.enter_context(publish_address(state_directory, address))
             resources.enter_context(_write_launch_file(state_directory, address))
-        except OSError as error:
+        except (ConflictError, OSError) as error:
+            if _show_running_app(state_directory, opens_browser):  # Two have started at once.
+                return
             raise UnavailableError(f"cannot start the app: {error}") from error
         print(address.dashboard_url, flush=True)
         if opens_browser:  # Some browsers return only at their exit.
@@ -46,6 +45,14 @@ def launch_app(config_file: Path, port: int, opens_browser: bool) -> None:
         from peermean.app.server import AppServer
 
         asyncio.run(AppServer(config_file, address).serve(listener))
+
+
+def _show_running_app(state_directory: Path, opens_browser: bool) -> bool:
+    if address := find_running_app(state_directory):
+        print(address.dashboard_url, flush=True)
+        if opens_browser:
+            _open_browser(state_directory)
+    return address is not None
 
 
 def _find_state_directory(config_file: Path) -> Path:

@@ -10,9 +10,11 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
+import msgspec
 from msgspec.structs import replace
 
 from peermean.api.documents import SessionInfo, SessionList, SessionListQuery
+from peermean.api.light import copy_public_state
 from peermean.errors import PeermeanError, UnavailableError
 from peermean.light.automatic_inputs import AutomaticLightSessions
 from peermean.light.process import LightProcess
@@ -27,6 +29,10 @@ EXTRA_LISTED_COUNT = 8
 """A refresh lists the sessions from the oldest unfinished one on, and this many more."""
 COPY_CHECK_SECONDS = 60.0
 """Between two checks for another copy of the store, which may have changed an input."""
+_LISTING_KEY = "light/listing"
+"""The latest listing, for an app that starts offline. Commands do not update it."""
+_StoredListing = list[tuple[SessionInfo, float]]
+"""Each session's public state and announcement time."""
 
 
 class CachedSessions(AutomaticLightSessions):
@@ -39,6 +45,8 @@ class CachedSessions(AutomaticLightSessions):
         self.status_listeners: list[Callable[[str], None]] = []
         self.has_noticed_copy = False
         self._has_listing = False
+        self._has_polled = False
+        """False while the listing is that of an earlier run."""
         self._refresh_lock = asyncio.Lock()
         self._refresh_event = asyncio.Event()
         self._checked_at_seconds = -math.inf
@@ -59,11 +67,15 @@ class CachedSessions(AutomaticLightSessions):
                 if checks_copies := started_at_seconds - self._checked_at_seconds > COPY_CHECK_SECONDS:
                     await self._check_state_copies()
                 await self._update_sessions(await self._poll_recent_sessions())
+                self._has_polled = True
+                self._save_listing()
                 await self._update_input_states(checks_copies and not self._store.read(COMPLETE_KEY))
                 self._checked_at_seconds = started_at_seconds if checks_copies else self._checked_at_seconds
                 self.error = None
             except PeermeanError as error:
                 self.error = error
+                if not self._has_listing and isinstance(error, UnavailableError):
+                    await self._load_listing()
             self.refreshed_at_seconds = started_at_seconds
             self._report_changes()
             self._refresh_event.set()
@@ -143,6 +155,23 @@ class CachedSessions(AutomaticLightSessions):
             self.check_refreshed()
             raise UnavailableError("the app has not listed the sessions yet; retry")
 
+    def _save_listing(self) -> None:
+        times = self._lister.announcement_times
+        listing = [
+            (copy_public_state(info), times[key])
+            for key, info in self._listed.items()
+            if key not in self._earlier
+        ]
+        if (encoded := msgspec.msgpack.encode(listing)) != self._store.read(_LISTING_KEY):
+            self._store.write(_LISTING_KEY, encoded)
+
+    async def _load_listing(self) -> None:
+        if stored := self._store.read(_LISTING_KEY):
+            listing = msgspec.msgpack.decode(stored, type=_StoredListing)
+            self._lister.announcement_times |= {info.id: seconds for info, seconds in listing}
+            with suppress(PeermeanError):
+                await self._update_sessions([info for info, _ in listing])
+
     async def _poll_recent_sessions(self) -> list[SessionInfo]:
         """Return at least the new and the unfinished sessions, and forget those that the nodes have lost."""
         rows = self.find_rows(SessionFilter())
@@ -150,7 +179,7 @@ class CachedSessions(AutomaticLightSessions):
         first_index = next(
             (index for index, row in enumerate(rows) if row.id.hex() in unfinished_ids), len(rows)
         )
-        limit = len(rows) - first_index + EXTRA_LISTED_COUNT if self._has_listing else None
+        limit = len(rows) - first_index + EXTRA_LISTED_COUNT if self._has_polled else None
         while True:
             page = await self._lister.poll_sessions(SessionListQuery(limit))
             missing_ids = unfinished_ids.difference(info.id for info in page.sessions)

@@ -14,7 +14,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.invitations import Invitation
 from peermean.membership.roster_directory import list_roster_paths
 
-INVITATION_FILE_NAME = "invitation.txt"
+INVITATION_FILE_NAME = "app-invitation"
 """Beside the configuration, until the member is admitted. With it, a restart continues the wait."""
 _ROSTER_POLL_SECONDS = 1.0
 _FIRST_DETAIL = "the inviter's node has not answered yet"

@@ -47,16 +47,18 @@ def publish_address(state_directory: Path, address: AppAddress) -> Iterator[None
     """Call it while listening on `address`. Raise ConflictError if another app has `state_directory`."""
     create_directory(state_directory, 0o700)
     lock_file, address_file = state_directory / _LOCK_FILE_NAME, state_directory / ADDRESS_FILE_NAME
-    if not _is_locked(lock_file):
-        address_file.unlink(missing_ok=True)
     if not lock_file.exists():
         lock_file.touch(0o600)
     with closing(sqlite3.connect(lock_file, timeout=_PROBE_TIMEOUT_SECONDS)) as connection:
         try:
-            connection.execute("BEGIN EXCLUSIVE")
+            connection.execute("PRAGMA journal_mode = MEMORY")
+            connection.execute("BEGIN IMMEDIATE")  # It excludes other apps, but `_is_locked` is still False.
+            write_file_atomically(address_file, msgspec.json.encode(address), 0o600)
+            connection.execute("PRAGMA locking_mode = EXCLUSIVE")
+            connection.execute("PRAGMA user_version = 1")
+            connection.commit()  # It takes the exclusive lock, which this locking mode keeps.
         except sqlite3.OperationalError as error:
             raise ConflictError(f"another app uses {state_directory} ({error})") from error
-        write_file_atomically(address_file, msgspec.json.encode(address), 0o600)
         try:
             yield
         finally:
