@@ -11,6 +11,7 @@ from datetime import UTC, datetime
 import psutil
 
 from peermean.alliance.diagnosis import diagnose_member
+from peermean.api.documents import SUBMISSION_MEDIA_TYPE
 from peermean.app.sessions import EXTRA_LISTED_COUNT
 from peermean.cli.common import ExitCode
 from peermean.client import Client
@@ -150,6 +151,15 @@ def test_apps_that_start_at_once_show_the_same_url(tmp_path):
         assert {start.result().url for start in starts} == {
             find_running_app(tmp_path / "state").dashboard_url
         }
+
+
+def test_encoded_submission_takes_no_read_option(cluster, app):
+    path, headers = (
+        f"/v1/sessions/{open_session(cluster, 'encoded')}/input",
+        {"Content-Type": SUBMISSION_MEDIA_TYPE},
+    )
+    response = app.http.put(path, params={"sheet": "Loads"}, content=b"", headers=headers)
+    assert (response.status_code, response.json()) == (400, {"error": "sheet applies only to a spreadsheet"})
 
 
 def test_concurrent_requests_stay_within_the_gateways_limit(cluster, app):

@@ -9,10 +9,11 @@ import pytest
 from peermean.api.documents import SessionListQuery
 from peermean.cli.sessions import resolve_session_id, show_status
 from peermean.errors import ForbiddenError, NotFoundError, UnavailableError
+from peermean.files.costs.approved_terms import Upload
 from peermean.files.options import ReadOptions
-from peermean.node.owner.inputs import InputRequest
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import RosterEngine
+from peermean.owner.inputs import InputRequest
 from peermean.statistics.spec import decode_spec
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -77,12 +78,12 @@ def test_submission_to_an_unfetched_session_may_be_retried():
     replace_disk(simulation, 0, {})
     version = RosterEngine(simulation.roster, simulation.nodes[0].engine)
     service = create_service(MagicMock(current=version, versions=[version]))
-    arguments = create_file(2000), ReadOptions(), False, InputRequest(1, lambda: None)
+    upload, request = Upload(session_id, create_file(2000), ReadOptions()), InputRequest(1, lambda: None)
     with pytest.raises(UnavailableError):
-        asyncio.run(service.submit_file(session_id, *arguments))
+        asyncio.run(service.submit_input(upload, False, request))
     simulation.run_until(lambda: version.engine.owner.is_ready)
     with pytest.raises(NotFoundError):
-        asyncio.run(service.submit_file("0" * 64, *arguments))
+        asyncio.run(service.submit_input(upload._replace(session_id="0" * 64), False, request))
 
 
 def test_search_for_the_prefix_of_an_unfetched_session_may_be_retried():

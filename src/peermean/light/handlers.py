@@ -1,18 +1,13 @@
 """The operations of `ENDPOINTS` for a light member, in its app and in the process of a command."""
 
-from functools import partial
 from importlib.metadata import version
 
 import msgspec
 
 from peermean.api.config import NodeConfig
-from peermean.api.documents import SUBMISSION_MEDIA_TYPE, NodeInfo, RosterInfo, RosterQuery
-from peermean.api.input_headers import InputHeaders
+from peermean.api.documents import NodeInfo, RosterInfo, RosterQuery
 from peermean.api.proposals import ProposalRequest
 from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError
-from peermean.files.costs.approved_terms import Upload
-from peermean.files.costs.file_records import SavedOptionStore
-from peermean.files.review.preview import preview_layout
 from peermean.light.automatic_inputs import AutomaticLightSessions
 from peermean.light.process import LightProcess
 from peermean.light.rotation import propose_rotation
@@ -59,32 +54,6 @@ class LightHandlers(MemberHandlers):
             neighbors={},
             is_light=True,
         )
-
-    async def preview_layout(self, request: Request) -> object:
-        options = request.parse_submission_query()[0]
-        spec = await self._sessions.fetch_spec(request.session_id)
-        saved = SavedOptionStore(self._process.store).read_saved_options(spec.topic)
-        async with request.receive_upload() as data:
-            return await self._sessions.run_isolated(partial(preview_layout, data, spec, options, saved))
-
-    async def preview_input(self, request: Request) -> object:
-        options, allow_repeat = request.parse_submission_query()
-        async with request.receive_upload() as data:
-            upload = Upload(request.session_id, data, options, is_dry_run=True)
-            return await self._sessions.preview_file(upload, allow_repeat)
-
-    async def submit_input(self, request: Request) -> object:
-        options, allow_repeat = request.parse_submission_query()
-        is_encoded = request.headers.get("Content-Type") == SUBMISSION_MEDIA_TYPE
-        async with request.receive_upload() as data:
-            upload = Upload(request.session_id, data, options, is_encoded)
-            return await self._sessions.submit_input(
-                upload, allow_repeat, request.start_time, InputHeaders.parse(request.headers)
-            )
-
-    async def withdraw_input(self, request: Request) -> object:
-        wait_seconds = InputHeaders.parse(request.headers).wait_seconds
-        return await self._sessions.withdraw_input(request.session_id, request.start_time, wait_seconds)
 
     async def fetch_earlier_results(self, request: Request) -> object:
         return await self._sessions.fetch_earlier_results()

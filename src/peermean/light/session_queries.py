@@ -16,7 +16,9 @@ from peermean.decoding import ProtocolViolationError
 from peermean.errors import ConflictError, NotFoundError, UnavailableError
 from peermean.files.costs.file_records import SavedOptionStore
 from peermean.files.costs.submissions import ParsedFile, parse_file
+from peermean.files.layouts import LayoutPreview
 from peermean.files.options import ReadOptions
+from peermean.files.review.preview import preview_layout
 from peermean.light.listing import SessionLister
 from peermean.light.process import LightProcess
 from peermean.light.state_copies import check_state_copies
@@ -72,6 +74,11 @@ class ThreadParser(SavedOptionStore):
         parsed = await asyncio.to_thread(parse_file, data, spec, options, saved, ranges)
         parsed.check_age(spec.period, self._rosters.latest.policy.session_policy.min_data_age_days)
         return parsed
+
+    async def preview_layout(self, data: bytes, spec: SessionSpec, options: ReadOptions) -> LayoutPreview:
+        return await asyncio.to_thread(
+            preview_layout, data, spec, options, self.read_saved_options(spec.topic)
+        )
 
 
 class LightSessionQueries(MemberSessions):

@@ -18,7 +18,6 @@ from peermean.api.input_headers import InputHeaders
 from peermean.errors import ConflictError, NotFoundError, PeermeanError, RequestQueuedError, UnavailableError
 from peermean.files.costs.approved_terms import TermsStore, Upload
 from peermean.files.costs.submissions import ParsedFile, build_preview
-from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.light.process import LightProcess
 from peermean.light.session_queries import (
@@ -30,6 +29,7 @@ from peermean.light.session_queries import (
 from peermean.light.state_copies import record_request
 from peermean.light.store import COMPLETE_KEY
 from peermean.membership.roster import FAULT_BOUND
+from peermean.owner.inputs import InputRequest, create_input_reader
 from peermean.owner.period_sessions import check_result_is_possible
 from peermean.protocol.chain.inputs import REQUEST_PREFIX
 from peermean.protocol.chain.request_status import create_error
@@ -42,21 +42,17 @@ from peermean.protocol.sessions.exposure import SECONDS_PER_DAY, WINDOW_DAYS, St
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sessions.request_rules import (
     create_closed_error,
-    decode_submission,
-    validate_encoded_submission,
 )
 from peermean.protocol.status import RequestStatus
 from peermean.statistics.repeats.exposure_report import Exposure
-from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 
 MAX_CONCURRENT_QUERY_COUNT = 3
-"""A gateway drops a member's further queries while it has four."""
+"""Further fetches would wait for a gateway's slot, take it for slow, and ask the other gateways too."""
 MAX_RESUME_INTERVAL_SECONDS = 60.0
 _POLL_SECONDS = 0.2
 _POLL_SHARE = 0.1
 """Of the time that a call has waited."""
-_NO_HEADERS = InputHeaders()
 
 T = TypeVar("T")
 Item = TypeVar("Item")
@@ -85,8 +81,10 @@ class LightSessions(LightSessionQueries):
         return list(filter(None, (self.get_session(key).latest_request for key in session_ids)))
 
     async def submit_input(
-        self, upload: Upload, allow_repeat: bool, start_time: int, headers: InputHeaders = _NO_HEADERS
+        self, upload: Upload, allow_repeat: bool, request: InputRequest
     ) -> SubmissionReceipt:
+        assert request.arrival_time is not None
+        start_time, headers = request.arrival_time, request.headers
         results = await self.submit_inputs(
             [upload], allow_repeat, start_time, headers.wait_seconds, {upload.session_id: headers.file_name}
         )
@@ -196,9 +194,9 @@ class LightSessions(LightSessionQueries):
             build_preview(self.get_spec(session_id), _report_limits(session, parsed)), exposure=exposure
         )
 
-    async def withdraw_input(
-        self, session_id: str, start_time: int, wait_seconds: float | None = None
-    ) -> SessionInfo:
+    async def withdraw_input(self, session_id: str, request: InputRequest) -> SessionInfo:
+        assert request.arrival_time is not None
+        start_time, wait_seconds = request.arrival_time, request.headers.wait_seconds
         session = await self._find_writable_session(session_id)
         await self._check_state_copies()
         if not session.is_open:
@@ -251,16 +249,8 @@ class LightSessions(LightSessionQueries):
         await self._settle_locks(session.info, settled_queries)
         await check_result_is_possible(self, upload.session_id, self._process.identity.name)
         is_strict = session.engine.roster.policy.organizer_limits.approve_changed_terms
-
-        async def read_upload(terms: SessionSpec, options: ReadOptions, checks_limits: bool) -> ParsedFile:
-            if not upload.is_encoded:
-                ranges = None if checks_limits else terms.catalog.bounds
-                return await self.uploads.parse_upload(upload.data, terms, options, ranges)
-            submission = decode_submission(upload.data)
-            validate_encoded_submission(terms, submission, checks_limits)
-            return ParsedFile(submission)
-
-        return await TermsStore(self._store).read_input(spec, upload, read_upload, is_strict)
+        read = create_input_reader(upload, self.uploads)
+        return await TermsStore(self._store).read_input(spec, upload, read, is_strict)
 
     def _check_restrictions(self, session: LightSession) -> None:
         session_id, spec = session.info.id, self.get_spec(session.info.id)

@@ -4,7 +4,8 @@ Each method has the name of its operation, and returns a document or a `Response
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from http import HTTPStatus
 
@@ -12,6 +13,7 @@ import msgspec
 
 from peermean.api.documents import (
     DEFAULT_PERIOD_COUNT,
+    SUBMISSION_MEDIA_TYPE,
     ComparisonQuery,
     HistoryQuery,
     PositionQuery,
@@ -21,26 +23,29 @@ from peermean.api.documents import (
     StoredInput,
     TemplateQuery,
 )
+from peermean.api.input_headers import InputHeaders
 from peermean.api.passes import PassAnswer
 from peermean.api.terms import TermsQuery
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError
+from peermean.files.costs.approved_terms import Upload
 from peermean.files.costs.submissions import describe_submission
 from peermean.files.reports.comparisons import export_comparison
 from peermean.files.reports.export import MEDIA_TYPES
 from peermean.files.reports.positions import Position, count_history_periods, export_position
 from peermean.files.reports.templates import export_template
+from peermean.owner.automation.sessions import AutomaticSessions
 from peermean.owner.comparisons import ComparisonService
 from peermean.owner.exports import Document, Exporter, convert_result, encode_json
+from peermean.owner.inputs import InputRequest
 from peermean.owner.passes.follower import PassFollower
 from peermean.owner.requests import Request, Response
 from peermean.owner.result_figures import FigureCache
-from peermean.owner.sessions import MemberSessions
 from peermean.owner.terms import approve_terms, review_terms
 
 
 class MemberHandlers:
-    def __init__(self, sessions: MemberSessions, figures: FigureCache, passes: PassFollower) -> None:
+    def __init__(self, sessions: AutomaticSessions, figures: FigureCache, passes: PassFollower) -> None:
         self._sessions = sessions
         self._passes = passes
         self._comparisons = ComparisonService(sessions, figures)
@@ -81,6 +86,33 @@ class MemberHandlers:
             return Response(b"", status=HTTPStatus.NOT_MODIFIED, headers={"ETag": etag})
         response = Response.from_result(StoredInput(describe_submission(spec, submission)))
         return response._replace(headers={"ETag": etag})
+
+    async def preview_layout(self, request: Request) -> object:
+        options = request.parse_submission_query()[0]
+        spec = await self._sessions.fetch_spec(request.session_id)
+        async with request.receive_upload() as data:
+            return await self._sessions.uploads.preview_layout(data, spec, options)
+
+    async def preview_input(self, request: Request) -> object:
+        options, allow_repeat = request.parse_submission_query()
+        async with request.receive_upload() as data:
+            upload = Upload(request.session_id, data, options, is_dry_run=True)
+            return await self._sessions.preview_file(upload, allow_repeat)
+
+    async def submit_input(self, request: Request) -> object:
+        with self._track_input_request(request) as input_request:
+            options, allow_repeat = request.parse_submission_query()
+            media_type = request.headers.get("Content-Type", "").partition(";")[0].strip().lower()
+            is_encoded = media_type == SUBMISSION_MEDIA_TYPE
+            async with request.receive_upload() as data:
+                if is_encoded and (names := options.explicit_values.keys() - {"approve_terms"}):
+                    raise InvalidInputError(f"{min(names)} applies only to a spreadsheet")
+                upload = Upload(request.session_id, data, options, is_encoded)
+                return await self._sessions.submit_input(upload, allow_repeat, input_request)
+
+    async def withdraw_input(self, request: Request) -> object:
+        with self._track_input_request(request) as input_request:
+            return await self._sessions.withdraw_input(request.session_id, input_request)
 
     async def get_prices(self, request: Request) -> object:
         return await self._passes.read_report(request.session_id)
@@ -128,6 +160,13 @@ class MemberHandlers:
     async def get_position(self, request: Request) -> object:
         load_position = partial(self._load_position, request.session_id, request.parse_query(PositionQuery))
         return await self._export_document(request, export_position, load_position, "xlsx")
+
+    @contextmanager
+    def _track_input_request(self, request: Request) -> Iterator[InputRequest]:
+        """The context lasts while `request` is handled."""
+        yield InputRequest(
+            request.start_time, request.check_connected, 0, InputHeaders.parse(request.headers)
+        )
 
     async def _load_position(self, session_id: str, query: PositionQuery) -> Position:
         selection = ComparisonQuery(query.statistic, own_costs=query.own_costs)

@@ -14,10 +14,13 @@ from typing import Protocol, TypeVar
 
 import msgspec
 
-from peermean.api.documents import SessionInfo, SessionList, SessionListQuery
+from peermean.api.documents import SessionInfo, SessionList, SessionListQuery, SubmissionReceipt
 from peermean.errors import InvalidInputError, NotFoundError
+from peermean.files.costs.approved_terms import Upload
 from peermean.files.costs.file_records import RecordStore
+from peermean.files.previews import SubmissionPreview
 from peermean.membership.roster import Roster
+from peermean.owner.inputs import InputRequest
 from peermean.protocol.sessions.outcome import compute_result, render_result
 from peermean.session_rows import PeriodRange, SessionFilter, SessionRow
 from peermean.statistics.contribution_report import ContributionReport
@@ -87,6 +90,15 @@ class MemberSessions(Protocol):
         """Return the session's state once it is final, or after `timeout_seconds`."""
 
     async def compute_contribution(self, session_id: str) -> ContributionReport: ...
+
+    async def submit_input(
+        self, upload: Upload, allow_repeat: bool, request: InputRequest
+    ) -> SubmissionReceipt: ...
+
+    async def preview_file(self, upload: Upload, allow_repeat: bool) -> SubmissionPreview:
+        """Raise what `submit_input` would, and submit nothing."""
+
+    async def withdraw_input(self, session_id: str, request: InputRequest) -> SessionInfo: ...
 
     async def wait_until_durable(self) -> None:
         """Return once all earlier writes to `store` are durable."""

@@ -1,7 +1,8 @@
 """The HTTP API through which a node serves its owner. `owner/endpoints.py` describes each route."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from http import HTTPStatus
 
@@ -10,7 +11,6 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from peermean.api.documents import (
-    SUBMISSION_MEDIA_TYPE,
     AnnouncementQuery,
     CreatedSession,
     Health,
@@ -24,7 +24,6 @@ from peermean.api.documents import (
 from peermean.api.input_headers import InputHeaders
 from peermean.api.monitoring import AlertList, LinkedMemberList
 from peermean.api.proposals import InvitationQuery, ProposalList, ProposalQuery
-from peermean.errors import InvalidInputError
 from peermean.node.dashboard.routes import mount_dashboard
 from peermean.node.http.announcements import read_announcement
 from peermean.node.http.arrivals import TRACKER_KEY
@@ -35,13 +34,13 @@ from peermean.node.http.participation import build_participation_report
 from peermean.node.http.routing import ServerRequest, add_routes, create_api_application
 from peermean.node.monitoring.linked_members import is_member_ready, list_linked_members
 from peermean.node.node import SOFTWARE_VERSION, Node
-from peermean.node.owner.inputs import InputRequest
 from peermean.node.owner.invitations import InvitationService
 from peermean.node.owner.proposals import ProposalService
 from peermean.node.owner.sessions import SessionService
 from peermean.owner.endpoints import ENDPOINTS
 from peermean.owner.handlers import MemberHandlers
-from peermean.owner.requests import Response
+from peermean.owner.inputs import InputRequest
+from peermean.owner.requests import Request, Response
 from peermean.protocol.proposals.frames import Verdict
 
 
@@ -108,41 +107,6 @@ class _Handlers(MemberHandlers):
             )
         return CreatedSession(session_id)
 
-    async def preview_layout(self, request: ServerRequest) -> object:
-        options, spec = request.parse_submission_query()[0], self._sessions.get_spec(request.session_id)
-        async with request.receive_upload() as data:
-            return await self._sessions.uploads.preview_layout(data, spec, options)
-
-    async def preview_input(self, request: ServerRequest) -> object:
-        options, allow_repeat = request.parse_submission_query()
-        async with request.receive_upload() as data:
-            return await self._sessions.preview_file(request.session_id, data, options, allow_repeat)
-
-    async def submit_input(self, request: ServerRequest) -> object:
-        with self._node.alerts.watch_request(request.session_id):
-            return await self._submit_upload(request)
-
-    async def _submit_upload(self, request: ServerRequest) -> object:
-        input_request = _create_input_request(request)
-        options, allow_repeat = request.parse_submission_query()
-        session_id = request.session_id
-        async with request.receive_upload() as data:
-            if request.raw.content_type == SUBMISSION_MEDIA_TYPE:
-                if names := options.explicit_values.keys() - {"approve_terms"}:
-                    raise InvalidInputError(f"{min(names)} applies only to a spreadsheet")
-                receipt = await self._sessions.submit_encoded(
-                    session_id, data, options, allow_repeat, input_request
-                )
-            else:
-                receipt = await self._sessions.submit_file(
-                    session_id, data, options, allow_repeat, input_request
-                )
-        return receipt
-
-    async def withdraw_input(self, request: ServerRequest) -> object:
-        with self._node.alerts.watch_request(request.session_id):
-            return await self._sessions.withdraw_input(request.session_id, _create_input_request(request))
-
     async def close_session(self, request: ServerRequest) -> object:
         await self._sessions.close_session(request.session_id)
         return self._sessions.get_session(request.session_id)
@@ -195,8 +159,10 @@ class _Handlers(MemberHandlers):
         await self._sessions.wait_until_durable()
         return invitation
 
-
-def _create_input_request(request: ServerRequest) -> InputRequest:
-    earliest_time, latest_time = request.raw.app[TRACKER_KEY].bound_start_time(request.raw)
-    headers = InputHeaders.parse(request.headers)
-    return InputRequest(latest_time, request.check_connected, latest_time - earliest_time, headers)
+    @contextmanager
+    def _track_input_request(self, request: Request) -> Iterator[InputRequest]:
+        assert isinstance(request, ServerRequest)
+        with self._node.alerts.watch_request(request.session_id):
+            earliest_time, latest_time = request.raw.app[TRACKER_KEY].bound_start_time(request.raw)
+            headers = InputHeaders.parse(request.headers)
+            yield InputRequest(latest_time, request.check_connected, latest_time - earliest_time, headers)

@@ -7,7 +7,7 @@ import math
 import time
 from collections.abc import Callable, Container, Iterable
 from functools import partial
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import msgspec
 
@@ -16,7 +16,6 @@ from peermean.api.documents import (
     StateLoss,
     SubmissionReceipt,
 )
-from peermean.api.input_headers import InputHeaders
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import (
     ConflictError,
@@ -26,9 +25,8 @@ from peermean.errors import (
     RequestQueuedError,
     UnavailableError,
 )
-from peermean.files.costs.approved_terms import InputReader, Upload
+from peermean.files.costs.approved_terms import Upload
 from peermean.files.costs.submissions import ParsedFile, build_preview
-from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.node.lookups.endorsements import Endorsements
 from peermean.node.lookups.period_lookup import PeriodLookup
@@ -41,13 +39,12 @@ from peermean.node.workers.uploads import UploadParser
 from peermean.owner.automation.sessions import AutomaticInput
 from peermean.owner.automation.standing_notices import NoticeStore, describe_changes
 from peermean.owner.consent import ConsentStore
+from peermean.owner.inputs import InputRequest, create_input_reader
 from peermean.owner.period_sessions import check_result_is_possible
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.protocol.sessions.request_rules import (
     create_overtaken_error,
-    decode_submission,
-    validate_encoded_submission,
 )
 from peermean.protocol.status import LossCause, create_queued_error
 from peermean.session_rows import SessionFilter
@@ -63,19 +60,6 @@ PERIOD_CHECK_TIMEOUT_SECONDS = 10
 PERIOD_POLL_SECONDS = 0.05
 
 T = TypeVar("T")
-
-
-class InputRequest(NamedTuple):
-    """A request to change a session's input. It has no effect after one that may have begun later."""
-
-    arrival_time: int | None
-    """The latest time at which it can have begun, in monotonic nanoseconds. An automatic input has none,
-    because the stored request alone decides whether it may follow."""
-    check_current: Callable[[], None]
-    """It runs right before the change, and raises if the request no longer applies."""
-    uncertainty_nanoseconds: int = 0
-    """How much earlier it can have begun."""
-    headers: InputHeaders = InputHeaders()
 
 
 class InputService(SessionQueries):
@@ -98,42 +82,21 @@ class InputService(SessionQueries):
         engines.commit_listeners.append(self._handle_commit)
         engines.status_listeners.append(self._delete_parsed_upload)
 
-    async def submit_file(
-        self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool, request: InputRequest
+    async def submit_input(
+        self, upload: Upload, allow_repeat: bool, request: InputRequest
     ) -> SubmissionReceipt:
-        """Make `data` this member's input. The repeat of a queued upload is not read again."""
-        digest = compute_digest("upload", data, msgspec.msgpack.encode(options))
+        """The repeat of a queued file is not read again."""
+        session_id, digest = upload.session_id, None
+        if not upload.is_encoded:
+            digest = compute_digest("upload", upload.data, msgspec.msgpack.encode(upload.options))
         known_digest, parsed = self._parsed_uploads.get(session_id, (None, None))
         if parsed is None or digest != known_digest:
-            parsed = await self._read_input(
-                Upload(session_id, data, options), partial(self._parse_file, data)
-            )
+            parsed = await self._read_input(upload)
         return await self._submit_manual_input(session_id, parsed, allow_repeat, request, digest)
 
-    async def submit_encoded(
-        self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool, request: InputRequest
-    ) -> SubmissionReceipt:
-        """Like `submit_file`, for the encoding of `Submission.to_bytes`."""
-        submission = decode_submission(data)
-
-        async def validate_input(spec: SessionSpec, _: ReadOptions, checks_limits: bool) -> ParsedFile:
-            validate = partial(validate_encoded_submission, spec, submission, checks_limits)
-            if submission.fleet is None:
-                validate()
-            else:
-                await asyncio.to_thread(validate)
-            return ParsedFile(submission)
-
-        parsed = await self._read_input(Upload(session_id, data, options, is_encoded=True), validate_input)
-        return await self._submit_manual_input(session_id, parsed, allow_repeat, request)
-
-    async def preview_file(
-        self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
-    ) -> SubmissionPreview:
-        """Raise what `submit_file` would, and submit nothing."""
-        spec = self.get_spec(session_id)
-        upload = Upload(session_id, data, options, is_dry_run=True)
-        parsed = await self._read_input(upload, partial(self._parse_file, data))
+    async def preview_file(self, upload: Upload, allow_repeat: bool) -> SubmissionPreview:
+        spec = self.get_spec(session_id := upload.session_id)
+        parsed = await self._read_input(upload)
         await self._prepare_locks(session_id, parsed.submission, allow_repeat, None)
         self._check_storage()
         self._find_version(session_id).check_input_allowed(session_id, submission=parsed.submission)
@@ -256,8 +219,9 @@ class InputService(SessionQueries):
         discarded_sessions = [session_id for owner in owners for session_id in owner.list_discarded_inputs()]
         return self._state_loss.describe_loss(discarded_sessions, standing_topics)
 
-    async def _read_input(self, upload: Upload, read: InputReader) -> ParsedFile:
+    async def _read_input(self, upload: Upload) -> ParsedFile:
         """The record of the limits that `upload` has met is durable before a rejection leaves."""
+        read = create_input_reader(upload, self.uploads)
         self._check_fetched(upload.session_id)
         await check_result_is_possible(self, upload.session_id, self._engines.own_name)
         is_strict = self.get_roster(upload.session_id).policy.organizer_limits.approve_changed_terms
@@ -267,19 +231,13 @@ class InputService(SessionQueries):
             await self.wait_until_durable()
             raise
 
-    async def _parse_file(
-        self, data: bytes, spec: SessionSpec, options: ReadOptions, checks_limits: bool
-    ) -> ParsedFile:
-        ranges = None if checks_limits else spec.catalog.bounds
-        return await self.uploads.parse_upload(data, spec, options, ranges)
-
     async def _submit_manual_input(
         self,
         session_id: str,
         parsed: ParsedFile,
         allow_repeat: bool,
         request: InputRequest,
-        upload_digest: bytes | None = None,
+        upload_digest: bytes | None,
     ) -> SubmissionReceipt:
         await self._prepare_locks(session_id, parsed.submission, allow_repeat, standing=None)
         receipt = self._store_input(session_id, parsed, allow_repeat, request, standing=None)

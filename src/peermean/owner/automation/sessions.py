@@ -5,13 +5,13 @@ from typing import NamedTuple, Protocol
 
 from peermean.api.documents import SessionInfo
 from peermean.files.costs.submissions import ParsedFile
-from peermean.files.options import ReadOptions
 from peermean.owner.automation.standing_notices import NoticeStore
+from peermean.owner.inputs import FileParser
 from peermean.owner.sessions import MemberSessions
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.statistics.projection import find_unchanged_lanes, project_submission
 from peermean.statistics.repeats.differencing import summarize_submission
-from peermean.statistics.spec import FloatArray, SessionSpec
+from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 
 
@@ -32,20 +32,13 @@ class AutomaticInput(NamedTuple):
         return parsed, standing, int((indexes < 0).sum())
 
 
-class FileParser(Protocol):
-    async def parse_upload(
-        self, data: bytes, spec: SessionSpec, options: ReadOptions, ranges: FloatArray | None
-    ) -> ParsedFile:
-        """Run `parse_file` beside the event loop, with the topic's saved options."""
-
-
 class AutomaticSessions(MemberSessions, Protocol):
     """The unfinished sessions, and the other sessions of their periods, are loaded."""
 
-    standing_notices: NoticeStore
-
     @property
     def uploads(self) -> FileParser: ...
+
+    standing_notices: NoticeStore
 
     def list_unfinished_sessions(self) -> list[SessionInfo]: ...
 
