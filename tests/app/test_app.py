@@ -130,8 +130,8 @@ def test_app_serves_its_last_listing_without_a_network_and_recovers(cluster, con
 def test_app_that_starts_without_a_network_serves_its_stored_listing(cluster, config_file):
     done_id, open_id = open_session(cluster, "stored 1"), open_session(cluster, "stored 2")
     with run_app(config_file) as app:
-        app.submit_file(done_id, create_file(650))
-        app.submit_file(open_id, create_file(760))
+        app.submit_file(done_id, create_file(420))
+        app.submit_file(open_id, create_file(160))
         close_session(cluster, done_id)
         app.wait_for_session(done_id, is_counted=True)
     close_session(cluster, open_id)
@@ -141,7 +141,7 @@ def test_app_that_starts_without_a_network_serves_its_stored_listing(cluster, co
             app.wait_for_state("running")
             assert not app.get_document("/v1/node")["ready"]
             app.wait_for_session(open_id, status="open", input_state="committed")
-            assert app.get_document(f"/v1/sessions/{done_id}/comparison")["lanes"][0]["own_cost"] == 650
+            assert app.get_document(f"/v1/sessions/{done_id}/comparison")["lanes"][0]["own_cost"] == 420
         app.wait_for_session(open_id, status="done", is_counted=True)
 
 

@@ -86,6 +86,7 @@ def test_standing_rule_follows_its_file_and_yields_to_the_owner(cluster, tmp_pat
         write_export(tmp_path, "2", 430)
         changed_id = open_session(cluster, "standing", period="2", decimals=1)
         wait_for_warning(app, "not approved")
+        assert "not approved" in run_command("node", "status", "-c", config_file)
         assert app.get_document(f"/v1/sessions/{changed_id}")["input_state"] == "none"
 
     # A withdrawal by a command covers every session of its period.

@@ -49,7 +49,7 @@ def show_status(
     with Client.from_config(config_file) as client:
         node, health = client.get_node(own_costs), client.get_health()
         try:
-            alerts = client.list_alerts()
+            alerts = [] if node.is_light else client.list_alerts()
         except UnavailableError:  # A starting node has not loaded its sessions.
             alerts = []
     if as_json:
@@ -64,8 +64,9 @@ def show_status(
         print(f"Warning: {escape_text(warning)}")
     for alert in alerts:
         print(escape_text(f"Alert:   {alert.kind}: {alert.topic} {alert.period}: {alert.reason}"))
-    print()
-    print_table(("neighbor", "health"), node.neighbors.items())
+    if not node.is_light:
+        print()
+        print_table(("neighbor", "health"), node.neighbors.items())
 
 
 def _describe_pending_inputs(session_ids: list[str]) -> str:
