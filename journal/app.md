@@ -15,7 +15,7 @@ A light member had commands and no screen. Comparisons, standing submissions and
 
 `owner.MemberSessions` is what the shared features read. They were written with synchronous reads, while a light member must ask its gateways. Making each read a coroutine would have changed every loop over sessions. Instead a reader first awaits `load_session`, `load_period` or `load_topic`, which do nothing on a node. The comparisons needed 4 such calls, and the passes 2.
 
-The dashboard's later routes for terms and the workbook were added once, and worked for light members without a change. Submitting and withdrawing still have a handler per kind, because a node orders requests by the kernel's arrival times.
+The dashboard's later routes for terms and the workbook were added once, and worked for light members without a change. For a submission or withdrawal, a node overrides only how the request is timed, because it orders requests by the kernel's arrival times.
 
 ## Reads from a listing
 
