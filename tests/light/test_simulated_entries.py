@@ -219,8 +219,8 @@ def test_colluders_cannot_fill_the_turnout_of_a_later_pass(monkeypatch):
     assert reason.endswith("were not counted in the first pass")
 
 
-def test_later_pass_counts_no_light_input(monkeypatch):
-    network = create_network()
+def test_later_pass_counts_no_light_input_under_protocol_6(monkeypatch):
+    network = create_network(protocol_version=6)
     session_id = open_later_pass(monkeypatch, network, [*FULL, *network.light_members])
     network.submit_light_inputs(session_id, network.light_members)
     assert network.finish_session(session_id) == FULL
