@@ -211,4 +211,5 @@ A superseded entry names its replacement in its first line.
 | [open-inputs-after-0.5.0](open-inputs-after-0.5.0.md) | Attempts at the remaining doubled, revived and lost inputs | |
 | [third-bug-hunt](third-bug-hunt.md) | Finds before release 0.6.0, and in the fixes that followed | |
 | [release-0.6.0-full-size](release-0.6.0-full-size.md) | The promises on 1,000 nodes, with moves, a partition and a power loss after a close | |
+| [confirmed-layouts-review](confirmed-layouts-review.md) | 145 model-made exports, the rules that replaced word lists, and what still passes unasked | |
 | [review-upgrades-and-organizer-limits](review-upgrades-and-organizer-limits.md) | A model-made review of rolling upgrades, `min_open_hours` and the encrypted store | |

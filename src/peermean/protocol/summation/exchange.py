@@ -89,7 +89,7 @@ class BatchTimer:
         self.late_peers: set[int] = set()
         """Those that reply, but have not started this manifest in time."""
         self.payload_seconds: float | None = None
-        """The median source's longest time from a digest to its payload, or None before the first one."""
+        """The usual time from a source's digest to its last payload, or None before the first one."""
         self.request_times: dict[tuple[int, bytes, Key], float] = {}
         """By source, bundle ID and key, for each expected payload. No other payload is measured."""
         self._min_upload_seconds = UPLOAD_VECTOR_COUNT * vector_bytes / MIN_UPLINK_BYTES_PER_SECOND
@@ -112,9 +112,14 @@ class BatchTimer:
         self.request_times.setdefault((peer, bundle_id, key), self.clock.get_seconds())
 
     def update_payload_seconds(self, delays: list[float]) -> None:
+        """TCP's delays have a long tail, so the longest counts too, with a lower limit than the median."""
+        if not delays:
+            self.payload_seconds = None
+            return
         request_seconds = REQUEST_ROUND_TRIPS * self.clock.round_trip_seconds
         max_seconds = request_seconds + MAX_DELAY_FACTOR * self._min_upload_seconds
-        self.payload_seconds = min(_find_median(delays), max_seconds) if delays else None
+        longest_seconds = min(max(delays), self._min_upload_seconds / UPLOAD_GROWTH_FACTOR)
+        self.payload_seconds = max(min(_find_median(delays), max_seconds), longest_seconds)
 
     def get_elapsed_seconds(self) -> float:
         return self.clock.get_seconds() - self.started_at_seconds
