@@ -252,6 +252,8 @@ class Submitter:
 
     def _handle_invalid_share(self, holder: int, rejection: frames.Rejection) -> None:
         """Fail the calls once the final rejections of their shares rule out a quorum."""
+        if self._services.own_index in self._context.fraudulent_dealers:
+            return  # `handle_round` fails them with that cause.
         operation, shard = self._find_operation(rejection.subject), self.writer.shard
         if operation and operation.attempt.stage is Stage.PREPARING:
             operation.refusing_holders.add(holder)
