@@ -128,11 +128,13 @@ def test_required_share_is_fetched_after_a_long_outage_of_its_verifiers(monkeypa
 @pytest.mark.parametrize("role", Role)
 @pytest.mark.parametrize("member_count", [9, 64])
 def test_false_shares_are_recovered_and_the_entry_counts(member_count, role):
-    with falsify_offsets(role):
-        network, session_id, requests = create_session(member_count, input_count=2)
-    plain_frames = []
+    network, plain_frames = ClosingNetwork(member_count), []
     network.simulation.frame_listeners.append(lambda source, destination, data: plain_frames.append(data))
     replies = network.record_frames(FetchReply)
+    with falsify_offsets(role):
+        session_id = network.open_session()
+        requests = network.commit_inputs(session_id, range(2))
+        network.simulation.run_until(lambda: network.has_lane_masks(session_id))
     network.check_close(session_id, requests)
     assert (
         network.sum_counter("repair_verified_fraud_proofs") >= network.sum_counter("fetched_disclosure") > 0
