@@ -10,7 +10,7 @@ On 64 machines with 20 Mbit/s each, the lane masks were complete 53 s after the 
 - An organizer's consecutive sessions take consecutive groups. A hash of the session ID would give one group 8 or 9 of 40 sessions, instead of 5 or 6 (computed).
 - A small alliance uses only as many groups as give each member one dealing. That is one rule for all sizes. Sessions under 1,024 elements keep the first group.
 - A dealer yields only to its own uploads, as an owner or an issuer: for up to 30 s, or until the session closes.
-- A further holder counts only its idle time. It replaces a dealer that is down at once, and a running one after twice the time of the first mask. Three running dealers include an honest one, so that mask comes.
+- A further holder counts only its idle time. It replaces a dealer that is down at once, and a running one after twice the time of the first mask. Three running dealers include an honest one, so that mask comes. That time [excludes its dealer's wait](office-links-review.md).
 - A member deals one mask at a time, sized for 1.5 s.
 
 Protocol 6 keeps the first group, so that nodes of both releases expect the same dealers. No frame and no safety rule changed: a snapshot still needs three masks of one group.

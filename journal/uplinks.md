@@ -48,6 +48,7 @@ The data follows only if one is answered while the segment is still overdue. Ove
 | **Two long turns, which last until the owner has shared too** | They also limit the uploads that gateways and holders see |
 
 An owner cannot verify that its issuer is busy. So it waits for at most `1 + 2 × light members / nodes` turns, each three times its own upload at 20 Mbit/s. It then takes the next issuer, which before the offer costs only exposure.
+After the offer, it waits for no more turns than the issuer runs at a time.
 The first version waited for `2 + 2 × members / nodes` turns. That let a cheater delay a full member's 40 sessions by a minute, twice, although the roster gives an issuer at most two full members.
 
 ## What each change gains
