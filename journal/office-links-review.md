@@ -50,6 +50,8 @@ An honest burst of 9 nodes and 27 light members has the same times and bytes as 
 
 - Abridged offers: a signer uses only masks that it has verified, and checks each against the offer's shard and session.
 - The first dealers' orders equal those of 0.6.0, for 9 to 256 members.
+- A random quarter of 48 members paused, with 8 long sessions at 20 Mbit/s and six seeds: the masks took 4 to 9 s, and 10 to 28 s in 0.6.0.
+- A rolling upgrade of 12 node processes under load, with one that stayed on 0.6.0: 73 sessions, and at most 3.9 s without a result.
 - Half of the members paused for 40 s during the dealings, with two withholding dealers: the masks were complete when they resumed.
 - `benchmarks.cheater_sweep` on 48 members with 400 lanes: eight rows, of which four had a quarter outbound-only.
 - `benchmarks.fault_sweep`: 182 new seeds. In 62, background frames were overtaken, and the thresholds were lowered so that short sessions counted as long. 12 of those had 48 members.
