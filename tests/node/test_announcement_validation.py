@@ -91,7 +91,7 @@ def test_small_chunked_announcements_await_their_replication_together():
     async def post_documents():
         barrier, data = asyncio.Barrier(3), json.dumps(create_document("van")).encode()
 
-        async def announce_session(*_):
+        async def announce_session(*_, is_manual):
             return str(await asyncio.wait_for(barrier.wait(), 10))
 
         node = MagicMock(config=MagicMock(token="token", max_upload_bytes=2**25))
