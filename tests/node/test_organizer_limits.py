@@ -1,5 +1,6 @@
 """What the policy of a new alliance keeps an organizer from learning, on running nodes."""
 
+import json
 import time
 from contextlib import ExitStack
 from functools import partial
@@ -24,6 +25,13 @@ FILE = b"lane,cost\nCHI-ATL,1800\n"
 def configure_rule(cluster):
     with Path(cluster.nodes[1].config_file).open("a") as file:
         file.write('\n[[standing_submissions]]\ntopic = "ahead"\nfile = "ahead.csv"\nreuse_file = true\n')
+    config_file = Path(cluster.nodes[0].config_file)
+    for topic, open_hours in (("too-short", 12), ("long-enough", 24)):
+        document = {"topic": topic, "lanes": [{"lane": "CHI-ATL", "min": 400, "max": 6000}]}
+        config_file.with_name(f"{topic}.json").write_text(json.dumps(document))
+        with config_file.open("a") as file:
+            file.write(f'\n[[recurring_sessions]]\nspec_file = "{topic}.json"\n')
+            file.write(f'every = "day"\nopen_hours = {open_hours}\n')
 
 
 @pytest.fixture(scope="module")
@@ -89,6 +97,14 @@ def test_schedule_states_no_deadline_that_the_members_would_exceed(cluster):
     with pytest.raises(InvalidInputError, match=r"is 12, .*min_open_hours to 24"):
         organizer.schedule_topic(session_id, "week", open_hours=60, delay_hours=48)
     assert organizer.schedule_topic(session_id, "week", open_hours=72, delay_hours=48).open_hours == 72
+
+
+def test_recurring_session_below_min_open_hours_is_not_announced(cluster):
+    organizer = cluster.nodes[0].create_client()
+    wait_until(lambda: "long-enough" in [session.topic for session in organizer.list_sessions()])
+    (warning,) = [item for item in organizer.get_node().warnings if "min_open_hours to 24" in item]
+    assert "too-short.json" in warning
+    assert "too-short" not in [session.topic for session in organizer.list_sessions()]
 
 
 def test_standing_rule_does_not_admit_a_session_that_is_announced_ahead(cluster):

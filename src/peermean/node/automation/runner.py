@@ -17,7 +17,7 @@ from peermean.api.config import NodeConfig, RecurringSession
 from peermean.api.documents import Schedule, SessionInfo
 from peermean.errors import ConflictError, PeermeanError
 from peermean.node.automation.resubmission import Resubmitter
-from peermean.node.automation.schedules import ScheduleStore, check_period
+from peermean.node.automation.schedules import ScheduleStore, check_open_hours, check_period
 from peermean.node.monitoring.alerts import STANDING_FAILURE_REASON, AlertMonitor
 from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.owner.sessions import SessionService
@@ -149,6 +149,7 @@ class Automation(ActionRunner):
         if isinstance(rule, Schedule):
             spec = self._sessions.get_spec(rule.session)
         else:
+            check_open_hours(rule, self._sessions.get_policy().organizer_limits.min_open_hours)
             data = await self._file_access.run_read(rule.spec_file, rule.spec_file.read_bytes)
             spec = decode_spec(data, {"period": "", "closes_at": None})
         now = datetime.now(UTC)

@@ -29,6 +29,15 @@ def check_period(every: str, min_period_hours: float) -> None:
         )
 
 
+def check_open_hours(rule: RecurringSession | ScheduleQuery, min_open_hours: float) -> None:
+    """Reject a `rule` whose sessions the members would keep open beyond `closes_at`."""
+    if rule.open_hours - rule.delay_hours < min_open_hours:
+        raise InvalidInputError(
+            f"open_hours minus delay_hours is {rule.open_hours - rule.delay_hours:g}, but the roster's "
+            f"policy sets min_open_hours to {min_open_hours:g}"
+        )
+
+
 class ScheduleStore:
     """Holds one schedule per topic."""
 
@@ -62,12 +71,7 @@ class ScheduleStore:
         if query.open_hours > (max_hours := SHORTEST_PERIOD_HOURS[query.every]):
             raise InvalidInputError(f"open_hours is {query.open_hours:g}, expected at most {max_hours}")
         check_delay(query.delay_hours, query.open_hours)
-        min_open_hours = self._sessions.get_policy().organizer_limits.min_open_hours
-        if query.open_hours - query.delay_hours < min_open_hours:
-            raise InvalidInputError(
-                f"open_hours minus delay_hours is {query.open_hours - query.delay_hours:g}, but the roster's "
-                f"policy sets min_open_hours to {min_open_hours:g}"
-            )
+        check_open_hours(query, self._sessions.get_policy().organizer_limits.min_open_hours)
         policy = self._sessions.get_session_policy()
         check_period(query.every, policy.min_period_hours)
         schedule = Schedule(session.topic, session.id, **msgspec.structs.asdict(query))
