@@ -43,6 +43,7 @@ from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.node.runtime.scheduler import configure_thread_switching
 from peermean.protocol.core.job_guard import AbortHistory
 from peermean.protocol.engine.engine import Engine
+from peermean.protocol.liveness.epoch import ForeignEpochError
 from peermean.storage.database import quarantine_database
 from peermean.storage.migrations import open_database
 from peermean.storage.store import Store
@@ -80,6 +81,11 @@ def run_node(
         uvloop.run(_Supervisor(config, identity, roster_watcher, engine_class or load_engine_class()).run())
     except StorageError as error:
         raise UnavailableError(f"cannot use state_directory {config.state_directory}: {error}") from error
+    except ForeignEpochError as error:
+        raise UnavailableError(
+            f"cannot use state_directory {config.state_directory}: it was written under a key that key_file "
+            "lacks. A member whose key was replaced must start with an empty state_directory"
+        ) from error
 
 
 async def _remove_own_copies(node: Node) -> None:

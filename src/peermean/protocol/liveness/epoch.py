@@ -13,6 +13,10 @@ _NONCE_SIZE = _AUTHENTICATOR_SIZE = 12
 EPOCH_SIZE = _GENERATION_SIZE + _NONCE_SIZE + _AUTHENTICATOR_SIZE
 
 
+class ForeignEpochError(ProtocolViolationError):
+    """An epoch is not authenticated with this member's key. A stored one is from a replaced key."""
+
+
 class Epoch:
     """`value` is a big-endian generation, a nonce that no other process has, and their authenticator."""
 
@@ -26,7 +30,7 @@ class Epoch:
         if other < self.value:
             return
         if other and not hmac.compare_digest(other, self._append_authenticator(other[:-_AUTHENTICATOR_SIZE])):
-            raise ProtocolViolationError("the epoch has a wrong authenticator")
+            raise ForeignEpochError("the epoch has a wrong authenticator")
         generation = int.from_bytes(other[:_GENERATION_SIZE]) + 1
         nonce = self._host.generate_random_bytes(_NONCE_SIZE)
         self.value = self._append_authenticator(generation.to_bytes(_GENERATION_SIZE) + nonce)
