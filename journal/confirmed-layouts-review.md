@@ -34,5 +34,6 @@ A wrong guess: that any text which parses with a year appended is a date. `Margi
 
 Of the 25, four follow an explicit date option, and three have no visible percent sign. The [limits](../docs/input-files.md#limits) list the kinds of the others.
 Most lack any evidence in the file, or are beside a column named `cost` in a session without `cost_includes`.
+Six kinds that do have evidence are expected failures in `tests/open_bugs/test_unread_evidence.py`, each beside a form that the reader recognizes.
 
 The package did not shrink. Its heuristics serve files without a confirmed layout, and could go only if every export needed one, which would stop each released standing rule.

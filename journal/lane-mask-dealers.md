@@ -29,6 +29,9 @@ One run each. The simulator had 20 Mbit/s and 60 ms per member, and 40 sessions.
 The cost is the number of dealings. With 32 nodes on 2 cores and new topics, 329 instead of 145 were dealt, and that burst took 71 s instead of 59 s.
 A starved processor looks like a slow uplink, so its batches stay short. **That is not solved.**
 
+A full member at 2 Mbit/s also still pays for lane masks. Among 16 simulated members, it sends 16 MB until its 10 submissions are acknowledged, and 6 MB if the lane masks are already dealt.
+That is open: `tests/open_bugs/test_slow_full_member.py`.
+
 ## What failed
 
 Nine simulated members submit 40 long sessions at once. Lane masks are then most of the traffic, and take about 2 minutes in every variant.

@@ -70,6 +70,7 @@ These ran on node processes, on 32 cores that other work kept at a load average 
 
 On 2 cores the owners made 54 attempts instead of 61, but the nodes dealt 329 lane masks instead of 145, which is the likely cause of the longer time.
 The slow full member needs 244 s for all that it sends in that run, and about 30 s for the shares of its own entry (computed). Its entry does not precede its lane masks and the masks that it issues.
+In the simulator, its 10 files take 69 s, and 27 s if the lane masks are already dealt (`tests/open_bugs/test_slow_full_member.py`, seed 1).
 
 `benchmarks.fault_sweep` passed seeds 660000 to 660299. With `--recovery`, 99 of 100 passed. Seed 661002 restores 13 of 16 disks between a manifest and its opening, which is a known issue, and fails without resumed requests too.
 

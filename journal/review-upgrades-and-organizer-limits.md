@@ -11,6 +11,8 @@ Unless it says otherwise, each trial ran once, on 10 or 12 node processes beside
 | With a new key and its earlier store or backup, a node listed its encrypted values as lost, which the repair deletes, and then exited with a traceback | It refuses to start, and says what to do. The listing is deleted |
 | The outline of a standing file, which has the first field of some lines, was not encrypted | It is a private record |
 | A schedule could state deadlines that the members exceed, although a single announcement could not | Its creation is refused |
+| A recurring session in `peermean.toml` could too | It is not announced, and `node status` says why |
+| A replaced key on an earlier store without encrypted values, as under protocol 6, exited with a traceback | The error says to start with an empty directory |
 | Nothing told a new alliance how to run a trial | The refused close and the organizer guide do |
 | The guides promised too much to an outdated member: it misses later passes, and loses its links to members that rotate their keys | They say so |
 
@@ -38,9 +40,8 @@ The models of amendments take a slot's decision as given, and have no approvals.
 
 ## Left
 
-- An approved activation cannot be withdrawn. If over a tenth have gone back by then, it applies with a mere quorum, and submissions can fail until they upgrade. Meanwhile nodes of 0.6.0 note honest coordinators.
+- An approved activation cannot be withdrawn. If over a tenth have gone back by then, it applies with a mere quorum, and submissions can fail until they upgrade. Meanwhile nodes of 0.6.0 note honest coordinators. `tests/open_bugs/test_approved_activation.py` shows the refused withdrawal and the bare quorum.
 - Release 0.6.0 refuses a light member's directory that has run protocol 7 with a traceback. The directory works again after the upgrade.
-- Under protocol 6, a node with a new key and its earlier store still exits with a traceback, as in 0.6.0.
 - Two wrong clocks beside a cheating organizer are three faults in one neighborhood, and its early close then spreads.
-- Two organizers that announce one period within the same moment both succeed. That was read from the code, and not provoked.
-- A recurring session in `peermean.toml` is not checked against `min_open_hours`. Its status says that it stays open for longer.
+- Two organizers that announce one period within the same moment both succeed. `tests/open_bugs/test_simultaneous_announcements.py` shows it in the simulator.
+- A schedule that precedes a raised `min_open_hours` keeps announcing. The status of its sessions says that they stay open for longer.
