@@ -2,6 +2,7 @@
 
 import pytest
 
+from peermean.membership.protocols import PROTOCOLS
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.resources import Resources
 
@@ -10,10 +11,10 @@ SUBMITTERS = range(5)
 FAST_BITS_PER_SECOND = 1e10
 
 
-def close_burst(session_count, bits_per_second, seed):
+def close_burst(session_count, bits_per_second, seed, protocol_version):
     """Close all sessions together on slow uplinks with round trips of 80 ms, and check their results."""
     resources = Resources(uplink_bits_per_second=FAST_BITS_PER_SECOND)
-    network = CheckedNetwork(MEMBER_COUNT, seed=seed, resources=resources)
+    network = CheckedNetwork(MEMBER_COUNT, seed=seed, resources=resources, protocol_version=protocol_version)
     simulation = network.simulation
     session_ids = [network.announce_session(topic=f"topic-{index}") for index in range(session_count)]
     network.wait_until_known(session_ids[-1], network.members)
@@ -37,9 +38,13 @@ def close_burst(session_count, bits_per_second, seed):
     return network
 
 
+@pytest.mark.parametrize("protocol_version", PROTOCOLS)
 @pytest.mark.parametrize(
     ("session_count", "bits_per_second", "seed"), [(256, 20e6, 0), (64, 2e6, 1), (64, 2e6, 2), (32, 5e5, 3)]
 )
-def test_burst_of_closes_finishes_on_saturated_uplinks(session_count, bits_per_second, seed):
-    network = close_burst(session_count, bits_per_second, seed)
-    assert network.count_events("snapshot_signer_timeouts") > 0
+def test_burst_of_closes_finishes_on_saturated_uplinks(
+    session_count, bits_per_second, seed, protocol_version
+):
+    network = close_burst(session_count, bits_per_second, seed, protocol_version)
+    is_saturated = bits_per_second < 20e6 or not network.roster.protocol.has_abridged_offers
+    assert network.count_events("snapshot_signer_timeouts") > 0 or not is_saturated

@@ -177,9 +177,8 @@ def test_first_proposers_deliver_a_certificate_that_its_proposer_hides_from_the_
         for index in range(4)
         if coordinator not in (pair := list_proposers(network.roster, index)[:2])
     )
-    network.get_engine(other).chain.pipeline.snapshots.shards[shard_index].proposer._send_offer = lambda _: (
-        None
-    )
+    proposer = network.get_engine(other).chain.pipeline.snapshots.shards[shard_index].proposer
+    proposer._send_offer = lambda *arguments, **keywords: None
 
     def is_hidden(source, destination, data):
         frame = network.get_engine(0).decode_frame(data)
