@@ -85,6 +85,10 @@ class ChainLink(Component):
     def lacks_own_announcement(self) -> bool:
         return self._lifecycle.catch_up.lacks_reported_announcement(self.services.own_index)
 
+    @property
+    def needs_restart(self) -> bool:
+        return self.services.vote_witnesses.is_superseded
+
     def handle_round(self) -> None:
         if self._chain.succession.seal is not None:
             for record in filter(
@@ -255,10 +259,13 @@ class ChainLink(Component):
 
         If a refusal has taken over half of the time until `closes_at`, that is postponed by the delay.
         If a later chain has a gap, the member that has supplied a refusal may be sending its replacement.
+        A chain that needs a restart cannot receive that, so the next process decides.
         """
         host = self.services.host
         chains: list[LinkedChain] = [self] if self._chain.succession.seal is None else []
         chains += (chain for _, chain in self._lineage.iterate_later_chains(self._roster.version))
+        if any(chain.needs_restart for chain in chains):
+            return
         gap_chains = [chain for chain in chains if chain is not self and chain.has_gap]
         is_fetching = any(chain.lacks_own_announcement for chain in gap_chains)
         timeout_seconds = OUTAGE_SECONDS if is_fetching else MAX_LAG_SECONDS

@@ -41,6 +41,10 @@ class LinkedChain(Protocol):
     def lacks_own_announcement(self) -> bool:
         """Whether any neighbor has reported more of this member's announcements. A cheater can claim that."""
 
+    @property
+    def needs_restart(self) -> bool:
+        """Whether a witness has shown a later record of this member, so that the chain drops frames."""
+
     def request_renewal(self) -> None:
         """Have the chain sealed after a gap or a change of light members. Call it before an announcement."""
 
