@@ -28,10 +28,19 @@ Keeping them among the session's summaries would have let release 0.6.0 archive 
 | A client of 0.6.0; a downgrade with a queued request, and the upgrade after it; killed light commands and a killed node | As documented |
 | One slow, silent, withholding or flooding member beside 2 absent ones of 12; one that keeps correcting after the close | No close took longer than in 0.6.0 |
 
+## A false violation of the checker
+
+`benchmarks.fault_load` with 24 nodes, `--sessions 10 --lanes 500` and seed 1 reported one linked price as 1,664.86 instead of 1,772.83. The node was right, and the queue had no part in it: release 0.6.0 derives the same result from that outcome.
+
+A withheld lane in the same constraint had its last price, 24,673.17, from a session with a penalty of 3. [Such a price gives way](bugs/substitute-from-another-penalty.md) to the center of the lane's band, which was a later session's trimmed mean of 24,781.14. The difference of 107.97 fell on the only other lane that was not at a bound.
+The checker assumed one penalty for each topic, which the load's shared exact topic does not have. That shows only if a linked lane is withheld after a price with a penalty.
+
+The checker now replays the centers too, and the record has no violation. It takes them from the published figures of exact sessions. For protected sessions, a low turnout, or sessions without an unweighted statistic, it reads the center that the earlier outcome leaves, with the product's code.
+As with prices, it accepts the center of any concurrent session. It reports the price under the penalty, an outdated center, and one that is 0.1% off (`tests/faults/test_previous_prices.py`). The manual had called the center "the last mean", which is 25,514.49 here.
+
 ## Left
 
 - The two failed jobs of bursts on 256 nodes were not reproduced on 24.
 - A restored light member learns that it is old from its gateways' tokens. A backup from the seconds between a resumption's token and the commit can still report a counted correction as `dropped`, if a command and not the app has sent it.
 - Repeating the committed file just before the close shows `dropped`, beside an equal `committed_request`.
 - Two released tests were deleted without a replacement: a failed withdrawal no longer restores the approval of its terms, and no test shows a standing rule resuming after a `failed` manual request.
-- `benchmarks.fault_load` with 24 nodes, `--sessions 10 --lanes 500` and seed 1 reported one linked price as 1,664.86 instead of 1,772.83. The counts and means were right. The node and the checker seem to differ on the substitute of a withheld lane in the same constraint. The cause was not found.

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.catalog import LaneSpec
+from peermean.statistics.protected.history import History as BandHistory
 from peermean.statistics.protected.substitutes import SubstituteRule
 from peermean.statistics.spec import Constraint, Objective, decode_spec
 from peermean.statistics.submission import Submission
@@ -207,3 +208,87 @@ def test_replay_gives_a_price_that_was_withheld_as_unstable():
     expected = first["protections"]["substitute_prices"]["L5"]
     assert substitutes[5] / SPEC.scale == pytest.approx(expected)
     assert second["protections"]["substitute_prices"]["L5"] == pytest.approx(expected)
+
+
+PENALTY_SPEC = replace(SPEC, objective=Objective("quadratic", below_cost_penalty=3))
+MEAN_SPEC = replace(SPEC, statistics=("mean",), objective=None)
+RANKS_SPEC = replace(SPEC, statistics=("mean", "trimmed_mean"), objective=None)
+
+
+def run_changed_penalty(*earlier_specs):
+    """Run `earlier_specs` with rising costs, and then `SPEC`, which has no penalty, with lane B withheld."""
+    topic = SimulatedTopic(seed=1)
+    results = [
+        topic.run_session(spec, np.array([2800, 1000 + 100 * index]), np.array([True, True]))[0]
+        for index, spec in enumerate(earlier_specs)
+    ]
+    return results[-1]["lanes"][1], *topic.run_session(SPEC, np.array([2800, 0]), np.array([True, False]))
+
+
+@pytest.mark.parametrize(
+    ("earlier_specs", "field"),
+    [((PENALTY_SPEC, MEAN_SPEC), "mean"), ((PENALTY_SPEC, MEAN_SPEC, RANKS_SPEC), "trimmed_mean")],
+)
+def test_last_center_is_accepted_after_a_price_under_another_penalty(earlier_specs, field):
+    last_lane, result, substitutes, failed_checks = run_changed_penalty(*earlier_specs)
+    expected_price = pytest.approx(last_lane[field], abs=1 / SPEC.scale)
+    assert result["protections"]["substitute_prices"]["B"] == expected_price
+    assert substitutes[1] / SPEC.scale == expected_price
+    assert failed_checks == []
+
+
+@pytest.mark.parametrize(
+    "compute_wrong_prices",
+    [
+        lambda prices, centers: prices,
+        lambda prices, centers: 1.001 * centers,
+        lambda prices, centers: np.full_like(prices, 1105.5),
+    ],
+    ids=["price under the penalty", "inexact center", "outdated center"],
+)
+def test_other_substitute_after_a_price_under_another_penalty_is_reported(monkeypatch, compute_wrong_prices):
+    replace_other_objectives = BandHistory._replace_other_objectives
+    monkeypatch.setattr(
+        BandHistory,
+        "_replace_other_objectives",
+        lambda self, prices, origins: compute_wrong_prices(
+            prices, replace_other_objectives(self, prices, origins)
+        ),
+    )
+    assert run_changed_penalty(PENALTY_SPEC, MEAN_SPEC, RANKS_SPEC)[3] == ["exactness"]
+
+
+@pytest.mark.parametrize("default_price", [None, 700])
+def test_center_under_another_range_is_no_substitute(default_price):
+    topic, costs = SimulatedTopic(seed=1), np.array([2800, 1000])
+    first, *_ = topic.run_session(PENALTY_SPEC, costs, np.array([True, True]))
+    lanes = [LaneSpec("A", 100, 5000), LaneSpec("B", 100, 4000, default_price=default_price)]
+    result, _, failed_checks = topic.run_session(replace(SPEC, lanes=lanes), costs, np.array([True, False]))
+    expected_price = default_price or first["lanes"][1]["price"]
+    assert result["protections"]["substitute_prices"]["B"] == pytest.approx(expected_price)
+    assert failed_checks == []
+
+
+def test_replay_gives_the_substitutes_of_a_topic_with_changing_penalties():
+    topic, generator = SimulatedTopic(seed=3), np.random.default_rng(3)
+    lanes = [LaneSpec(f"L{index}", 100, 20_000) for index in range(8)]
+    budget = Constraint({item.lane: 1 for item in lanes}, max=15_000)
+    compared_count = 0
+    for index in range(10):
+        objective = Objective("quadratic", constraints=(budget,)) if index % 2 else PENALTY_SPEC.objective
+        spec = replace(
+            SPEC, lanes=lanes, objective=objective, mode=str(generator.choice(["exact", "protected"]))
+        )
+        if objective.constraints and generator.random() < 0.5:
+            spec = replace(spec, statistics=("mean",))
+        is_served = np.append(generator.random(7) < 0.55, True)
+        result, substitutes, failed_checks = topic.run_session(
+            spec, generator.uniform(1800, 2200, 8), is_served
+        )
+        assert failed_checks == []
+        if objective.constraints:
+            opened = OpenedSession(topic.simulation.roster, topic.history.sessions[result["id"]].outcome)
+            expected = opened.layout.previous_prices[~is_served]
+            assert substitutes[~is_served] == pytest.approx(expected, nan_ok=True)
+            compared_count += np.isfinite(expected).sum()
+    assert compared_count >= 5

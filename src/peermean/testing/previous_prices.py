@@ -2,29 +2,40 @@
 
 It restates the rule of `statistics.protected.substitutes` without that code, and reads no stored history.
 No result shows the optima without constraints or every unstable price, so those come from each outcome.
-All sessions of the topic must have the same type of objective and the same penalty.
+So does a band's center, unless it is an unweighted figure of an exact session with enough inputs.
 """
 
 import math
 import statistics
 from dataclasses import dataclass, replace
 from functools import lru_cache
-from typing import Any
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
 from peermean.membership.roster import Roster
 from peermean.protocol.sessions.contributions import OpenedSession
+from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.pricing.joint_problem import decode_solution
+from peermean.statistics.protected.history import History as BandHistory
 from peermean.statistics.spec import FloatArray, Objective, SessionSpec
 from peermean.testing.history import History
+from peermean.testing.protection_checks import is_usable_history
 
 Result = dict[str, Any]
 MIN_CONSTRAINT_EFFECT, RANGE_END_DISTANCE, MIN_MARKET_MOVE = 0.02, 0.05, 0.1
 MIN_COMPARED_COUNT, MIN_COMPARED_SHARE, RECENT_AGE = 10, 0.5, 12
 FACTOR_TOLERANCE = 1e-5
 """A history stores the market's factor in single precision."""
+CENTER_FIELDS = "trimmed_mean", "median", "mean"
+"""The first of these that an exact session publishes becomes the lane's center."""
+
+
+class ObjectiveDescription(NamedTuple):
+    mode: str
+    type_and_penalty: tuple[str, float]
+    needs_volumes: bool
 
 
 @dataclass(frozen=True)
@@ -34,12 +45,22 @@ class LastPrice:
     session_id: str
     price: float
     free_price: float
-    objective: object
+    objective: ObjectiveDescription
     is_at_range_end: bool
     market_factor: float = 1.0
     age: int = 0
 
 
+@dataclass(frozen=True)
+class LastCenter:
+    """The band's `center` that `session_id` set `age` sessions ago, or NaN if it removed the band."""
+
+    session_id: str
+    center: float
+    age: int = 0
+
+
+_Entry = TypeVar("_Entry", LastPrice, LastCenter)
 LastPrices = dict[str, list[LastPrice]]
 """By lane name. Concurrent sessions give a lane several, of which the first has precedence."""
 
@@ -53,12 +74,21 @@ def find_previous_prices(history: History, spec: SessionSpec, result: Result) ->
     published_names = {lane["lane"] for lane in result.get("lanes", ()) if lane.get("price") is not None}
     if not (names := _list_constrained_lanes(spec) - published_names):
         return prices
-    last_prices, used_prices = _TopicReplay(history, result).merge_parents(result["id"]), {}
+    replay = _TopicReplay(history, result)
+    last_prices, used_prices = replay.get_last_prices(result["id"]), {}
     if outcome := (session := history.sessions[result["id"]]).outcome:
         used_prices = _read_used_substitutes(session.roster or history.roster, outcome)
     used_prices = result.get("protections", {}).get("substitute_prices", {}) | used_prices
     for name in names & last_prices.keys():
-        candidates = [_compute_substitute(history, spec, name, item) for item in last_prices[name]]
+        candidates = []
+        for last in last_prices[name]:
+            substitute = _compute_substitute(history, spec, name, last)
+            if last.objective.type_and_penalty == _describe_objective(spec).type_and_penalty:
+                candidates.append(substitute)
+            else:
+                fallback = math.nan if _has_default_price(spec, name) else substitute
+                centers = replay.list_last_centers(result["id"], spec, name)
+                candidates += [fallback if math.isnan(center) else center for center in centers]
         used_price = used_prices.get(name, math.nan)
         is_allowed = np.isclose(candidates, used_price, FACTOR_TOLERANCE, 0, equal_nan=True).any()
         prices[spec.lane_indexes[name]] = (used_price if is_allowed else candidates[0]) * spec.scale
@@ -79,17 +109,55 @@ class _TopicReplay:
         } | {result["id"]: result}
         self._last_prices: dict[str, LastPrices] = {}
         self._ancestor_ids = {session_id: self._find_ancestor_ids(session_id) for session_id in self._results}
-        for session_id in sorted(
-            self._ancestor_ids[result["id"]], key=lambda item: len(self._ancestor_ids[item])
-        ):
-            self._last_prices[session_id] = self._apply_result(session_id, self.merge_parents(session_id))
+        for session_id in self._sort_ancestor_ids(result["id"]):
+            self._last_prices[session_id] = self._apply_result(session_id, self.get_last_prices(session_id))
 
-    def merge_parents(self, session_id: str) -> LastPrices:
-        """Return the last prices before `session_id`, without those that a descendant has replaced."""
-        merged: LastPrices = {}
+    def get_last_prices(self, session_id: str) -> LastPrices:
+        return self._merge_parents(session_id, self._last_prices)
+
+    def list_last_centers(self, session_id: str, spec: SessionSpec, name: str) -> list[float]:
+        """Return the possible centers of lane `name` under its range in `spec`. NaN stands for no band."""
+        tables: dict[str, dict[str, list[LastCenter]]] = {}
+
+        def list_centers(table: dict[str, list[LastCenter]]) -> list[float]:
+            return [item.center for item in table.get(name, ()) if item.age <= RECENT_AGE] or [math.nan]
+
+        for ancestor_id in self._sort_ancestor_ids(session_id):
+            table = tables[ancestor_id] = self._merge_parents(ancestor_id, tables)
+            if _get_range(self._history.sessions[ancestor_id].spec, name) == _get_range(spec, name):
+                center = self._find_new_center(ancestor_id, name, list_centers(table))
+                if center is not None:
+                    table[name] = [LastCenter(ancestor_id, center)]
+        return list_centers(self._merge_parents(session_id, tables))
+
+    def _find_new_center(self, session_id: str, name: str, inherited_centers: list[float]) -> float | None:
+        """Return None if `session_id` leaves lane `name` at one of `inherited_centers`."""
+        session, result = self._history.sessions[session_id], self._results[session_id]
+        spec, roster = session.spec, session.roster or self._history.roster
+        lane = result["lanes"][spec.lane_indexes[name]]
+        is_usable = is_usable_history(roster, result)
+        if spec.mode == "exact" and is_usable and (spec.needs_buckets or "mean" in spec.statistics):
+            figures = [lane[field] for field in CENTER_FIELDS if lane.get(field) is not None]
+            return round(figures[0] * spec.scale) / spec.scale if figures else None
+        if session.outcome is None:
+            return None
+        center = _read_next_centers(roster, session.outcome)[name]
+        is_confirmed = is_usable and lane["withheld_reason"] is None
+        is_inherited = np.isclose(inherited_centers, center, FACTOR_TOLERANCE, 0, equal_nan=True).any()
+        return center if is_confirmed or not is_inherited else None
+
+    def _sort_ancestor_ids(self, session_id: str) -> list[str]:
+        """Return the ancestors of `session_id` in topological order."""
+        return sorted(self._ancestor_ids[session_id], key=lambda item: len(self._ancestor_ids[item]))
+
+    def _merge_parents(
+        self, session_id: str, tables: dict[str, dict[str, list[_Entry]]]
+    ) -> dict[str, list[_Entry]]:
+        """Merge the `tables` of the parents of `session_id`, without entries that a descendant replaced."""
+        merged: dict[str, list[_Entry]] = {}
         for parent_id in self._list_parent_ids(session_id):
             added_age = max(self._count_generations(session_id) - self._count_generations(parent_id), 1)
-            for name, items in self._last_prices.get(parent_id, {}).items():
+            for name, items in tables.get(parent_id, {}).items():
                 merged.setdefault(name, []).extend(replace(item, age=item.age + added_age) for item in items)
         for name, items in merged.items():
             outdated_ids = set[str]().union(*(self._ancestor_ids[item.session_id] for item in items))
@@ -161,16 +229,21 @@ class _TopicReplay:
 def _compute_substitute(history: History, spec: SessionSpec, name: str, last: LastPrice) -> float:
     """Return NaN if the lane's `default_price` takes precedence."""
     is_same = _describe_constraints(history.sessions[last.session_id].spec) == _describe_constraints(spec)
-    if (
-        last.is_at_range_end
-        and not is_same
-        and not np.isnan(spec.catalog.default_prices[spec.lane_indexes[name]])
-    ):
+    if last.is_at_range_end and not is_same and _has_default_price(spec, name):
         return math.nan
     factor = last.market_factor if abs(last.market_factor - 1) >= MIN_MARKET_MOVE else 1.0
     if abs(last.price - last.free_price) <= MIN_CONSTRAINT_EFFECT * abs(last.free_price):
         return last.price * factor
     return last.price if is_same else last.free_price * factor
+
+
+def _has_default_price(spec: SessionSpec, name: str) -> bool:
+    return not np.isnan(spec.catalog.default_prices[spec.lane_indexes[name]])
+
+
+def _get_range(spec: SessionSpec, name: str) -> tuple[float, ...] | None:
+    index = spec.lane_indexes.get(name)
+    return None if index is None else tuple(spec.bounds[:, index] / spec.scale)
 
 
 def _list_constrained_lanes(spec: SessionSpec) -> set[str]:
@@ -180,14 +253,23 @@ def _list_constrained_lanes(spec: SessionSpec) -> set[str]:
 
 
 def _describe_constraints(spec: SessionSpec) -> object:
-    objective, bounds = spec.objective or Objective("quadratic"), spec.bounds / spec.scale
-    ranges = {name: tuple(bounds[:, spec.lane_indexes[name]]) for name in _list_constrained_lanes(spec)}
+    objective = spec.objective or Objective("quadratic")
+    ranges = {name: _get_range(spec, name) for name in _list_constrained_lanes(spec)}
     return objective.constraints, objective.couplings, ranges
 
 
-def _describe_objective(spec: SessionSpec) -> object:
+def _describe_objective(spec: SessionSpec) -> ObjectiveDescription:
     objective = spec.objective or Objective("quadratic")
-    return spec.mode, objective.type, objective.below_cost_penalty, spec.needs_volumes
+    return ObjectiveDescription(spec.mode, (objective.type, objective.below_cost_penalty), spec.needs_volumes)
+
+
+@lru_cache(maxsize=64)
+def _read_next_centers(roster: Roster, outcome: bytes) -> dict[str, float]:
+    """Return the centers that `outcome` leaves for the topic's next session, with NaN for no band."""
+    spec = OpenedSession(roster, outcome).spec
+    bands = BandHistory(spec, verify_outcome(roster, outcome).compute_summary(roster)).read_bands()
+    centers = np.where(bands.has_band, bands.centers / spec.scale, np.nan)
+    return dict(zip(spec.lane_names, centers.tolist(), strict=True))
 
 
 @lru_cache(maxsize=64)
