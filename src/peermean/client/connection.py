@@ -36,7 +36,7 @@ from peermean.errors import (
 )
 
 if TYPE_CHECKING:
-    from peermean.light.transport import LightTransport
+    from peermean.light.routes import LightTransport
 
 DEFAULT_TIMEOUT_SECONDS = 150.0
 RETRY_INTERVAL_SECONDS = 0.2
@@ -113,8 +113,8 @@ class Connection:
         if config.light:
             from peermean.kernel_cache import import_kernels
 
-            import_kernels("peermean.light.transport")
-            from peermean.light.transport import LightTransport
+            import_kernels("peermean.light.routes")
+            from peermean.light.routes import LightTransport
 
             transport = LightTransport(config)
             connection = cls(config.api_url, config.token, transport=transport)

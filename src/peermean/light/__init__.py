@@ -12,5 +12,5 @@ session_queries, sessions, earlier_results, automatic_inputs
 rotation      The proposal of its new key.
 handlers      The operations of the HTTP API.
 app_address   How a command finds the running app.
-transport     That of `Client`, which leads to the app or to `handlers`.
+routes        The transport of `Client`, which routes a request to the app or to `handlers`.
 """
