@@ -212,4 +212,8 @@ A superseded entry names its replacement in its first line.
 | [third-bug-hunt](third-bug-hunt.md) | Finds before release 0.6.0, and in the fixes that followed | |
 | [release-0.6.0-full-size](release-0.6.0-full-size.md) | The promises on 1,000 nodes, with moves, a partition and a power loss after a close | |
 | [confirmed-layouts-review](confirmed-layouts-review.md) | 145 model-made exports, the rules that replaced word lists, and what still passes unasked | |
+| [request-queue-review](request-queue-review.md) | A model-made review of the queue: six bugs, most from rules that relied on a 20 s window | |
+| [app-review](app-review.md) | A model-made review: a tab that outlives the app, concurrent queries, and an offline start | |
+| [office-links-review](office-links-review.md) | A model-made review of the measured timeouts, the lane-mask dealers and the issuers' turns | |
+| [second-reading-after-0.6.0](second-reading-after-0.6.0.md) | Which changed tests of release 0.6.0 are as strict | |
 | [review-upgrades-and-organizer-limits](review-upgrades-and-organizer-limits.md) | A model-made review of rolling upgrades, `min_open_hours` and the encrypted store | |

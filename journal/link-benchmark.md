@@ -57,6 +57,6 @@ The median node's own bytes need 10 s before the close and 6 s after it. So ackn
 - **A host without an honest node skipped the checks of its sessions**, and one without a submitting member crashed.
 - **The announcements give lane masks a lead.** They are sequential, and took 12 s before the first submission.
 
-## Not measured
+## Limits
 
-The emulation was not compared with one machine per node here. Two more runs of the baseline, at a load average of 150, took 61 and 69 s to the median acknowledgement, so the report now shows the time that nodes await a core.
+[The comparison with one machine per node](office-close.md#the-emulation-against-separate-machines) has the same acknowledgements within a quarter. Two more runs of the baseline, at a load average of 150, took 61 and 69 s to the median acknowledgement, so the report now shows the time that nodes await a core.

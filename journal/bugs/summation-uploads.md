@@ -1,4 +1,6 @@
-# A joint close on slow uplinks uploads four times as much (open)
+# A joint close on slow uplinks uploads four times as much (partly fixed)
+
+[Measured timeouts](../office-close.md) have since brought the uploads under twice those of a fast network. The first result is still late.
 
 - **Found by** a model that analysed a port of release 0.4.0's test with 74 sessions (K97), in the simulator.
 - **Symptom.** 12 members on 20 Mbit/s close 74 price sessions of 2,000 lanes together. They are `delayed` for over a minute, waiting for shares of the sums and the lane masks. Then all finish and count everyone.
