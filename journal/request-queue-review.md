@@ -43,4 +43,4 @@ As with prices, it accepts the center of any concurrent session. It reports the 
 - The two failed jobs of bursts on 256 nodes were not reproduced on 24.
 - A restored light member learns that it is old from its gateways' tokens. A backup from the seconds between a resumption's token and the commit can still report a counted correction as `dropped`, if a command and not the app has sent it.
 - Repeating the committed file just before the close shows `dropped`, beside an equal `committed_request`.
-- Two released tests were deleted without a replacement: a failed withdrawal no longer restores the approval of its terms, and no test shows a standing rule resuming after a `failed` manual request.
+- One released test was deleted without a replacement: a failed withdrawal no longer restores the approval of its terms.

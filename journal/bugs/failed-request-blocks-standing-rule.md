@@ -10,4 +10,4 @@
 - **Rejected.** Taking the manual rank on the disk's word alone: `automatic_model` then shows an old disk that replaces an acknowledged withdrawal. With the holders' rule it passes, also with three overlapping calls (2 minutes, so CI checks two).
 - **Tests.** `tests/protocol/register/test_automatic_versions.py`, `tests/model/engine/test_floors_and_repeats.py`. The tester's script passes with and without an earlier export.
 - **Cost.** One byte per version. Such a session's standing submissions share no entry with those of other sessions. If the node is killed during a withdrawal, the rule still stays off for that period, with a warning.
-- **Since the [request queue](../request-queue.md),** an outage fails no request, and the undo of cause 3 is gone.
+- **Since the [request queue](../request-queue.md),** an outage fails no request, and the undo of cause 3 is gone. `tests/node/test_standing_after_failure.py` therefore injects the failure of a submission.
