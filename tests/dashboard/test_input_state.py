@@ -140,6 +140,15 @@ def test_report_of_a_file_lasts_only_as_long_as_its_submission(page, clients):
     expect_state(page, "Committed. Your correction of TIME counts")
     expect(get_rows(page, "Your submission")).to_have_text(["DAL-LAX2,222.00"])
     expect(page.locator("main")).not_to_contain_text("first.csv")
+    submit_file(page, "lane,cost\nDAL-LAX,2333\n", "second.csv")
+    expect_state(page, "Committed. “second.csv”")
+    expect(page.locator("nav [aria-current]")).to_contain_text("1 · submitted")
+    for _ in range(2):
+        page.wait_for_event("response", lambda response: response.status == 304)
+    expect(page.locator("main")).to_contain_text("second.csv has 1 lane")
+    clients[0].withdraw_input(session_id)
+    expect_state(page, "Withdrawn.")
+    expect(page.locator("main")).not_to_contain_text("second.csv")
 
 
 def test_unconfirmed_withdrawal_does_not_look_final_after_a_reload(page, cluster, clients):

@@ -67,6 +67,25 @@ def test_late_announcement_does_not_change_the_session_to_close(page, clients, s
     assert messages[0].startswith(f"{clients[0].get_session(session_id).topic} · 1: ")
 
 
+@pytest.mark.usefixtures("session_id")
+def test_withdrawal_whose_answer_is_lost_shows_its_state_and_no_error(page):
+    def fail_after_withdrawal(route):
+        if route.request.method != "DELETE":
+            return route.fallback()
+        route.fetch()
+        return route.fulfill(status=503, json={"error": "it may or may not count; retry"})
+
+    messages = accept_dialogs(page)
+    page.route("**/input*", fail_after_withdrawal)
+    with page.expect_response(lambda response: response.status == 503):
+        click_button(page, "Withdraw")
+    expect(page.locator(".input-state")).to_contain_text("Withdrawn.")
+    expect(page.get_by_role("button", name="Withdraw")).to_be_hidden()
+    expect(page.locator("main")).not_to_contain_text("may or may not count")
+    assert len(messages) == 1
+    assert "withdrawal_whose_answer_is_lost" in messages[0]
+
+
 def test_rejection_is_shown_after_leaving_its_session(page, clients, session_id):
     page.route("**/preview*", lambda route: route.abort())  # Otherwise it rejects the file first.
     select_file(page, INVALID_FILE, "correction.csv")

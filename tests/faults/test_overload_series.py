@@ -28,12 +28,17 @@ def count_completed_inputs(sessions):
 
 
 def test_series_beyond_the_capacity_for_lone_entries_is_batched_and_loses_no_input():
-    """Seeds 1 to 8 need 219 to 227 dealings for the 180 inputs and lane masks; without pacing, 243 to 254."""
+    """Seeds 1 to 8 need 110 to 136 attempts for the 180 inputs, and 219 to 227 dealings with the lane masks.
+
+    Without pacing, seeds 1 to 4 need 166 to 180 attempts, and 244 to 254 dealings.
+    """
     network, series = start_series(create_slow_processors(0.03), lane_count=4)
     sessions = series.offer_sessions(0.33, 60)
     series.wait_for_outcomes(RECOVERY_SECONDS)
     assert (len(sessions), count_completed_inputs(sessions)) == (20, 20 * MEMBER_COUNT)
-    dealing_count = network.count_events("entry_attempts") + network.count_events("entry_dealt_lane_masks")
+    attempt_count = network.count_events("entry_attempts")
+    assert attempt_count < 20 * MEMBER_COUNT * 5 / 6
+    dealing_count = attempt_count + network.count_events("entry_dealt_lane_masks")
     assert dealing_count < 20 * MEMBER_COUNT * 4 / 3
     assert not network.find_violations()
 

@@ -67,6 +67,7 @@ def test_saturated_holder_has_at_most_two_batches_without_an_outcome():
         assert max(map(max, overlaps)) == 2
         ratios.append(series_seconds / lone_seconds)
     assert sum(ratios) / len(ratios) < 4.7
+    assert max(ratios) < 6
 
 
 def test_pacing_shortens_a_series_on_saturated_members(monkeypatch):

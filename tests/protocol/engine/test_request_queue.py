@@ -76,6 +76,17 @@ def test_last_of_several_queued_requests_counts(network, is_restarted):
     assert get_stored_revision(network, session_id) == 2
 
 
+def test_queued_withdrawal_commits_after_a_restart(network):
+    session_id = network.open_session()
+    network.simulation.partition([MEMBER], OTHERS)
+    with pytest.raises(RequestQueuedError):
+        network.wait_for_acknowledgement(network.withdraw_input(MEMBER, session_id))
+    network.simulation.restart(MEMBER)
+    network.simulation.heal()
+    wait_for_input_state(network, session_id, "none")
+    assert finish_session(network, session_id) == OTHERS
+
+
 def test_slow_uplink_gives_no_error_and_one_entry():
     network = CheckedNetwork(9, seed=1, resources=Resources(uplink_bits_per_second=1e6))
     markets = [generate_market(9, 2000, seed) for seed in range(12)]

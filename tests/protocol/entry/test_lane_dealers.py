@@ -33,7 +33,7 @@ def count_first_dealers(network):
 
 
 def start_endless_uploads(network):
-    """Give each member an entry whose shares never arrive."""
+    """Give each member an entry whose shares never arrive, and return its session ID."""
     session_id = open_ready_session(network)
     for member in range(network.roster.member_count):
         alter_type(
@@ -41,6 +41,7 @@ def start_endless_uploads(network):
         )
         network.submit_input(member, session_id)
     network.simulation.run_for(0.5)
+    return session_id
 
 
 def test_burst_of_admissions_shares_its_lane_masks():
@@ -99,15 +100,18 @@ def test_each_absent_dealer_is_replaced_by_one_holder(paused_count):
     assert dealers == set(orders[0][paused_count : paused_count + LANE_MASK_COUNT])
 
 
-@pytest.mark.parametrize("cause", ["close", "timeout"])
+@pytest.mark.parametrize("cause", ["end of the entries", "close", "timeout"])
 def test_lane_masks_yield_to_entries_until_their_close_or_a_timeout(cause):
     network = EntryNetwork(9, lane_count=20_000)
-    start_endless_uploads(network)
+    earlier_id = start_endless_uploads(network)
     earlier_count, session_id = count_dealings(network), network.open_session()
     network.simulation.run_for(MAX_YIELD_SECONDS / 2)
     assert count_dealings(network) == earlier_count
     if cause == "timeout":
         network.simulation.run_for(MAX_YIELD_SECONDS / 2)
+    elif cause == "end of the entries":
+        for member in range(9):
+            network.run_on_member(member, lambda entry: entry.finish_session(earlier_id))
     else:
         for member in range(9):
             for holder in network.get_component(member).registers.holders.values():
