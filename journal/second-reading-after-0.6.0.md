@@ -32,7 +32,7 @@ Both are expected failures in `tests/open_bugs/test_upload_messages.py`.
 | `protocol/entry/test_overload.py` | As strict, after restoring the case that lane masks resume within 2 s of the end of the entries (`test_lane_dealers.py`). Calls no longer expire. Lane masks no longer stop yielding at the close of an earlier session that has its masks; `MAX_YIELD_SECONDS` bounds the wait instead. |
 | `protocol/entry/test_bursts.py` | As strict. All four tests are in `test_lane_dealers.py` with the same or stricter limits. |
 | `node/test_failed_submissions.py` | As strict for submissions. The tests of undoing a failed withdrawal went with that mechanism. What a withdrawal that is dropped at the close does to approved terms has no test among those read. |
-| `node/test_standing_after_failure.py` | Obsolete. A request in an outage now commits later instead of failing as unchanged. |
+| `node/test_standing_after_failure.py` | As strict for submissions, since its return with an injected failure: an outage no longer fails a request. The case of a failed withdrawal is not checked. |
 | `faults/test_delayed_retries.py` | Stricter. The same burst must succeed without any retry. |
 | `open_bugs/test_interrupted_withdrawals.py` | Obsolete. The withdrawal now commits after a restart, which `test_request_queue.py` now checks. |
 | `open_bugs/test_standing_series.py` | As strict in two parts, but only with `min_open_hours`: `node/test_organizer_limits.py` checks that the standing rule waits, and `protocol/test_organizer_limits.py` the history. No test that was read checks both on real nodes. |
