@@ -4,7 +4,7 @@ A released test may be replaced only by one as strict. This review is model-made
 
 ## Regressions that deleted checks had covered
 
-Both are expected failures in `tests/open_bugs/test_upload_messages.py`.
+Both are fixed, and `tests/dashboard/test_upload_messages.py` tests them.
 
 - If a file is withdrawn or replaced before the answer to its upload arrives, the dashboard still shows its report ("a.csv has 1 lane"). The request's state above it is correct.
 - In a window of 1280 by 600 pixels, the rejection of a file is outside the viewport.

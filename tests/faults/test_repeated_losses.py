@@ -11,6 +11,7 @@ from peermean.protocol.chain.checkpoint import Checkpoint, SequenceRange
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.protocol.chain.slot_skips import SlotSkips
 from peermean.protocol.engine.chain_link import ChainLink
+from peermean.protocol.engine.engine import Engine
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from tests.faults.test_forgotten_results import CHEATER, finish_and_restore, get_chain, restart_on_disk
 from tests.protocol.amendments.support import Network
@@ -124,8 +125,12 @@ def restore_two_generations(members_with_result):
     return network, session_id
 
 
-def test_warning_of_a_refused_result_outlasts_a_later_unconfirmed_gap():
-    """The chain has no unconsumed session, so its second gap is never confirmed."""
+def test_warning_of_a_refused_result_outlasts_a_later_unconfirmed_gap(monkeypatch):
+    """The chain has no unconsumed session, so its second gap is never confirmed.
+
+    A retired chain suspends its rounds, after which a member with a late disk check signs no skip notice.
+    """
+    monkeypatch.setattr(Engine, "is_retired", False)
     members_with_result = MEMBERS[4:]
     network, session_id = restore_two_generations(members_with_result)
     assert get_chain(network, 0).succession.unconfirmed_gap

@@ -136,6 +136,7 @@ export function createSessionView(sessionId, refreshState) {
     failure = newFailure;
     if (failure === null) requestKeyBeforeAttempt = getRequestKey(renderedSession);
     renderFailure();
+    failureElement.firstElementChild?.scrollIntoView({ block: "nearest" });
     if (failure?.isSubmission && !element.isConnected)
       showNotice("error", describeLateRejection(failure, renderedSession));
   }

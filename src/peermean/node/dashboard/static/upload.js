@@ -79,6 +79,7 @@ export function createUploadCard(session, spec, failureElement, listener) {
   // The file as the member sees it: `{name, body, layout}`. An answer about an earlier draft is dropped.
   let draft = null;
   let submittedFileName = null;
+  let currentSession = session;
 
   /** The consent to repeat data holds for one draft. */
   function setDraft(newDraft) {
@@ -183,11 +184,12 @@ export function createUploadCard(session, spec, failureElement, listener) {
     submittedFileName = name;
     const summary = `${name} has ${formatCount(receipt.lane_count, "lane")} ${describeRows(receipt)}.`;
     replaceChildren(receiptOutput, createNote(summary), createReadReport(spec, receipt));
+    setSession(currentSession);
   }
 
   /** A report is shown only while its file is the latest request. */
   function setSession(latestSession) {
-    const request = latestSession.latest_request;
+    const request = (currentSession = latestSession).latest_request;
     replacementNote.hidden = !hasSubmitted(latestSession);
     if (request && request.file_name !== submittedFileName) receiptOutput.replaceChildren();
   }

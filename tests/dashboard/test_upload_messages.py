@@ -1,17 +1,14 @@
-"""Messages of the upload card that release 0.6.0 displayed correctly."""
+"""The upload card shows no outdated report, and no rejection outside the viewport."""
 
 # ruff: noqa: F811
 
 import pytest
 from playwright.sync_api import expect
 
-from tests.dashboard.conftest import browser, clients, cluster, page  # noqa: F401
 from tests.dashboard.support import click_button, get_rows, select_file
 from tests.dashboard.test_late_answers import INVALID_FILE, VALID_FILE, delay_answer, session_id  # noqa: F401
-from tests.open_bugs.support import expect_failure
 
 
-@expect_failure("submitFile renders its report without comparing it with the latest request")
 @pytest.mark.parametrize("is_withdrawn", [True, False])
 def test_late_answer_shows_no_report_of_a_superseded_file(page, clients, session_id, is_withdrawn):
     select_file(page, VALID_FILE, "superseded.csv")
@@ -27,7 +24,6 @@ def test_late_answer_shows_no_report_of_a_superseded_file(page, clients, session
     assert "superseded.csv has 1 lane" not in page.locator("main").inner_text()
 
 
-@expect_failure("the rejection of a preview is not scrolled into the viewport")
 @pytest.mark.usefixtures("session_id")
 def test_rejection_is_visible_in_a_short_window(page):
     page.set_viewport_size({"width": 1280, "height": (viewport_height := 600)})
