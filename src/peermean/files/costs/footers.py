@@ -24,7 +24,11 @@ _KEY_WORD_COUNT = 3
 _WORD = re.compile(r"[^\W\d_]+")
 _INTEGER = re.compile(r"(?<![\w$€£.,:/#])[0-9]{1,3}(?:,?[0-9]{3}){0,2}(?![\w/:]|[.,][0-9])")
 _SHARE = re.compile(rf"{_INTEGER.pattern} (?:{_WORD.pattern} ){{1,2}}{_INTEGER.pattern}")
-_DATE = re.compile(r"\b(?:[0-9]{1,4}[-/.]\w{1,3}[-/.]|\w{3,9} [0-9]{1,2}, )[0-9]{2,4}\b")
+_DATE = re.compile(
+    r"\b(?:[0-9]{1,4}[-/.]\w{1,3}[-/.]|\w{3,9} [0-9]{1,2}, )[0-9]{2,4}\b"
+    r"|\b\w{3,9} [0-9]{1,2},? (?:\w{2} )?[0-9]{1,2}:[0-9]{2}\b"
+)
+"""With a year, or else with a time, as in `January 4 at 23:55`."""
 _STATED_COUNT = re.compile(r"[:(] ?[0-9,]+\)?$")
 _TOTAL_TOLERANCE = Decimal("0.002")
 _MAX_FOOTER_COUNT = 20
