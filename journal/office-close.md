@@ -75,6 +75,20 @@ The timeouts alone, in a variant of `benchmarks.summation` with a router's queue
 
 The final rule takes 3.2 to 3.7 s, 9.4 to 11.8 s and 6.0 to 9.2 s in those rows. **So it gives back the gain with a slow tenth,** where the others take about 2.5 times as long as without it. The goal is 2.
 
+## The cost on a fast network
+
+`benchmarks.burst --nodes 128 --runs 40,40` on one otherwise idle 32-core machine, second run. The commits alternated three times, and each ran its own benchmark.
+
+| | 0.6.0 | With all changes since |
+|---|---|---|
+| p99 from close to result, s | 1.54, 1.25, 1.14 | 1.20, 1.28, 1.51 |
+| From the first submission, s | 21.8, 17.8, 18.0 | 21.3, 19.8, 17.2 |
+| CPU per node and session, ms | 111, 96, 94 | **138, 129, 112** |
+| MB sent, likewise | 0.70, 0.69, 0.69 | 0.75, 0.74, 0.71 |
+
+The times are within the range of 0.6.0, but **the CPU time is about a quarter higher.** One profile on 64 nodes shows where: five times as long for the notices of lane masks, and 50% longer for shares.
+So the cause is the number of lane-mask dealings. Starting with the longest batch where round trips are short, and verifying a notice only for its first use, are untried.
+
 ## Wrong guesses
 
 - **That the median is enough.** In the simulator it was. Real TCP's delays have a long tail, and 5,900 payloads were requested twice.

@@ -42,3 +42,10 @@ Both are fixed, and `tests/dashboard/test_upload_messages.py` tests them.
 | `open_bugs/test_lost_sessions.py` | As strict, in `protocol/test_overloaded_close.py`. Announcements may be refused only after the first eight. |
 | `open_bugs/test_shared_uplinks.py` | As strict, in `protocol/test_tunnel.py`, at the same rate. |
 | `open_bugs/test_summation_uploads.py` | As strict, in `faults/test_slow_uplink_close.py`. The remaining expected failure keeps its limit. |
+
+## Later changes
+
+Another model than their author read these two.
+
+- `test_warning_of_a_refused_result_outlasts_a_later_unconfirmed_gap` needed a race for its second gap, which 5 of 8 seeds won in 0.6.0. It now keeps the retired chain's rounds running, and 8 of 8 do. Its seed and assertions are unchanged.
+- The checker of substitute prices keeps its rule for an unchanged penalty, and adds one for a changed penalty.

@@ -178,6 +178,8 @@ class Node:
             due_ids = (
                 await self._automation.list_awaiting_sessions() + await self.passes.list_awaiting_sessions()
             )
+        if self._roster_event.is_set():
+            await asyncio.sleep(0)  # The installer adopts a rotated key before its version is reported.
         current = self.engines.current
         rejections = [f"roster file {name}: {error}" for name, error in self._roster_watcher.errors.items()]
         if notice := self.protocols.find_notice():
